@@ -1,7 +1,7 @@
 //! Packed values cross a feed unchanged, and no bytes make its reader fail.
 #![no_main]
 
-use tidemark_history::portable;
+use tidemark_history::{KnownBases, portable};
 
 #[derive(Debug, arbitrary::Arbitrary)]
 enum Piece<'a> {
@@ -22,10 +22,12 @@ libfuzzer_sys::fuzz_target!(|input: (&[u8], Vec<Piece>)| {
     }
     _ = portable::read(&bytes).map(|it| it.to_bytes());
     // Shorter values are not packed.
-    bytes.resize(bytes.len().max(1024), b' ');
+    bytes.resize(bytes.len().max(128), b' ');
 
-    let value = portable::read(&portable::make(&bytes, b"outline"));
-    let mut on_the_wire = Vec::new();
-    portable::write(&value.unwrap(), &mut on_the_wire);
-    assert_eq!(*portable::read(&on_the_wire).unwrap().read(), *bytes);
+    let value = portable::read(&portable::make(&bytes, b"outline", KnownBases::ALL));
+    for known in [KnownBases::NONE, KnownBases::ALL] {
+        let mut on_the_wire = Vec::new();
+        portable::write(value.as_ref().unwrap(), known, &mut on_the_wire);
+        assert_eq!(*portable::read(&on_the_wire).unwrap().read(), *bytes);
+    }
 });

@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 
 use arbitrary::{Arbitrary, Unstructured};
 use edit::Edit;
-use tidemark_history::{Revision, Value, ValueRef, portable};
+use tidemark_history::{KnownBases, Revision, Value, ValueRef, portable};
 use tidemark_kube::{
     Catalog, Collection, Decoded, Encoding, Format, Renderer, Shape, Stored, Verdict,
     decode_stored, judge_and_outline, judge_overwrite,
@@ -49,7 +49,7 @@ fn check(value: &[u8], rest: &[u8]) {
     ));
 
     served(pods, value, &decode_stored(pods, KEY, value, Some(rest)));
-    let old: Value = portable::read(&portable::make(rest, &outline)).unwrap();
+    let old: Value = portable::read(&portable::make(rest, &outline, KnownBases::ALL)).unwrap();
     assert_eq!(*old.read(), *rest);
     judge_overwrite(pods, KEY, value, (&old, 2));
 

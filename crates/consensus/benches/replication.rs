@@ -28,7 +28,7 @@ impl StateMachine for Nothing {
 
     fn set_history(&mut self, _: u64) {}
 
-    fn freeze(&mut self) -> Chunks {
+    fn freeze(&mut self, _: u32) -> Chunks {
         Box::new(std::iter::empty())
     }
 

@@ -37,7 +37,8 @@ pub enum Job<R> {
         history: u64,
     },
     Restore(Box<Snapshot>),
-    Freeze(oneshot::Sender<Chunks>),
+    /// For a reader of this version.
+    Freeze(u32, oneshot::Sender<Chunks>),
     Digest(Coverage, oneshot::Sender<Digester>),
     /// Runs once everything before it is published.
     Then(Box<dyn FnOnce() + Send>),
@@ -151,9 +152,9 @@ impl<R: Send + 'static> Applier<R> {
                     applied = Some(snapshot.position.index);
                     snapshot.restore(&mut **machine)?;
                 }
-                Job::Freeze(sender) => {
+                Job::Freeze(version, sender) => {
                     machine.publish();
-                    drop(sender.send(machine.freeze()));
+                    drop(sender.send(machine.freeze(version)));
                 }
                 Job::Digest(coverage, sender) => drop(sender.send(machine.digest(coverage))),
                 Job::Then(callback) => callbacks.push(callback),

@@ -72,8 +72,9 @@ pub trait StateMachine: Send + 'static {
     /// cheap. The value is never zero. It changes only through an operator's overrule.
     fn set_history(&mut self, history: u64);
 
-    /// Captures the current state in O(1).
-    fn freeze(&mut self) -> Chunks;
+    /// Captures the current state in O(1), in a form that a member of this
+    /// [`version`](crate::Config::version) can read.
+    fn freeze(&mut self, version: u32) -> Chunks;
 
     /// Captures the current state in O(1), for comparing it with the other members'.
     ///

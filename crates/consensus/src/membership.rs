@@ -75,6 +75,12 @@ impl Membership {
         self.member(id).map_or(0, |it| it.least_version)
     }
 
+    /// The version that it requires of every member.
+    pub fn required_version(&self) -> u32 {
+        let least = self.members.iter().map(|member| member.least_version);
+        least.min().unwrap_or(0)
+    }
+
     pub fn voters(&self) -> impl Iterator<Item = MemberId> + Clone {
         self.members
             .iter()

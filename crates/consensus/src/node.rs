@@ -137,7 +137,8 @@ pub(crate) enum Request<R> {
     Excuse(MemberId, ChangeReplier<()>),
     Subscribe(Subscription, mpsc::Sender<Frame>),
     Copy(oneshot::Sender<LogCopy>),
-    SendSnapshot(mpsc::Sender<SnapshotPiece>),
+    /// To a member of this version.
+    SendSnapshot(u32, mpsc::Sender<SnapshotPiece>),
 }
 
 /// A handle to one member, whose state machine replies with `R`. Cheap to clone.

@@ -242,7 +242,7 @@ async fn refuse<R>(requests: &mut mpsc::UnboundedReceiver<Request<R>>) {
             Request::Copy(_)
             | Request::Excuse(..)
             | Request::Subscribe(..)
-            | Request::SendSnapshot(_) => {}
+            | Request::SendSnapshot(..) => {}
         }
     }
 }
@@ -360,7 +360,9 @@ async fn checkpoint<R: Send + 'static>(
     identity: Identity,
 ) -> io::Result<Machine<R>> {
     if let Some(position) = header.position.filter(|position| position.index > 0) {
-        let chunks = machine.freeze().map(|chunk| chunk.bytes);
+        let chunks = machine
+            .freeze(tidemark_proto::PROTOCOL)
+            .map(|chunk| chunk.bytes);
         snapshot::write(&*disk, &header, chunks, identity.id).await?;
         // A fetch that failed late leaves a later snapshot, which the next load would prefer.
         snapshot::remove_newer(&*disk, position.index).await?;

@@ -135,8 +135,11 @@ impl<R: Send + 'static> Peer for PeerHandler<R> {
         &self,
         request: Request<SnapshotRequest>,
     ) -> Result<Response<Stream<SnapshotPiece>>, Status> {
-        check_release(self.admit(request)?.protocol)?;
-        let pieces = self.stream(SNAPSHOT_PIECES, node::Request::SendSnapshot)?;
+        let protocol = self.admit(request)?.protocol;
+        check_release(protocol)?;
+        let pieces = self.stream(SNAPSHOT_PIECES, |sender| {
+            node::Request::SendSnapshot(protocol, sender)
+        })?;
         Ok(in_parts(
             pieces,
             |piece| match &piece.body {

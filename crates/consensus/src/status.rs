@@ -104,9 +104,11 @@ pub struct Status {
     /// All members, in order of id.
     pub members: Vec<Member>,
     /// The lowest [`Config::version`](crate::Config::version) among all members, learners included.
-    /// One whose version no member in reach knows counts as the oldest that may run. Propose a new kind of
-    /// command only once this shows that every member can read it.
+    /// One whose version no member in reach knows counts as the oldest that may run.
     pub lowest_version: u32,
+    /// The version that the committed membership requires of every member. Unlike `lowest_version` it
+    /// outlasts a restart of all, so propose a new kind of command only once this shows that all can read it.
+    pub required_version: u32,
     /// The members that run too old a release, each with a sentence for the operator. This
     /// member takes them for being down.
     pub outdated_members: BTreeMap<MemberId, String>,

@@ -20,7 +20,7 @@ mod tree;
 mod value;
 mod view;
 
-pub use codec::{Base, BaseId};
+pub use codec::{Base, BaseId, KnownBases};
 pub use cursor::{Cursor, Flow, Reader, Replay};
 pub use forgotten::Forgotten;
 pub use history::History;

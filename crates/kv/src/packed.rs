@@ -1,6 +1,6 @@
 //! The payload of a block on the network: entries whose values are packed as their sender holds them.
 //!
-//! Neither side packs or unpacks anything. The entries are as in [`crate::block`], with each value in
+//! Neither side packs or unpacks anything, unless the reader lacks a base. The entries are as in [`crate::block`], with each value in
 //! one of these forms:
 //!
 //! ```text
@@ -14,7 +14,7 @@ use std::cell::RefCell;
 use std::hint::black_box;
 
 use bytes::{BufMut, Bytes};
-use tidemark_history::{Packed, Value, ValueRef};
+use tidemark_history::{KnownBases, Packed, Value, ValueRef};
 
 use crate::block::{self, Entry, Malformed, take_counted, take_number};
 use crate::replaced::{NoteReader, NoteWriter};
@@ -44,9 +44,9 @@ pub struct Frame {
 }
 
 impl Frame {
-    /// Compresses `entries`.
-    pub fn new(entries: &[Entry<'_>]) -> Self {
-        let (payload, raw_length) = compress(entries);
+    /// Compresses `entries`, for a reader that knows these bases.
+    pub fn new(entries: &[Entry<'_>], known: KnownBases) -> Self {
+        let (payload, raw_length) = compress(entries, known);
         Self {
             payload: payload.into(),
             raw_length,
@@ -56,9 +56,9 @@ impl Frame {
 
 /// The payload for `entries` as it is sent, compressed and followed by their notes, and its length
 /// before compression.
-pub fn compress(entries: &[Entry<'_>]) -> (Vec<u8>, usize) {
+pub fn compress(entries: &[Entry<'_>], known: KnownBases) -> (Vec<u8>, usize) {
     with_buffer(|raw| {
-        write(entries, raw);
+        write(entries, known, raw);
         let (mut frames, mut notes) = (block::compress(raw), NoteWriter::default());
         entries.iter().for_each(|entry| notes.push(entry));
         notes.append_to(&mut frames);
@@ -67,7 +67,7 @@ pub fn compress(entries: &[Entry<'_>]) -> (Vec<u8>, usize) {
 }
 
 /// Appends the payload for `entries`.
-pub fn write(entries: &[Entry<'_>], out: &mut Vec<u8>) {
+pub fn write(entries: &[Entry<'_>], known: KnownBases, out: &mut Vec<u8>) {
     let mut has_code = false;
     for group in entries.chunks(FETCHED_TOGETHER) {
         // The values lie all over memory, and these waits for it overlap.
@@ -79,7 +79,7 @@ pub fn write(entries: &[Entry<'_>], out: &mut Vec<u8>) {
         for entry in group {
             entry.encode_with(out, |out| {
                 let code = |packed: Packed<'_>| write_code(packed, &mut has_code, out);
-                if entry.value.if_packed(code).is_none() {
+                if entry.value.if_packed_for(known, code).is_none() {
                     out.put_u32_le(0);
                     entry.value.append_to(out);
                 }

@@ -1,4 +1,5 @@
-//! Packs the values that did not come packed: those from etcd and from kube-apiserver.
+//! Packs the values that did not come packed, as those from etcd and from kube-apiserver, and those that
+//! 0.7.0 packed with no base.
 
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
@@ -9,7 +10,7 @@ use tidemark_history::{Indexes, Origin, Reader, Record, Revision, View};
 /// A value is packed between one and two of these after it arrived.
 const INTERVAL: Duration = Duration::from_millis(250);
 
-/// Packs a cache's values once their watchers have had them, until it is dropped. It keeps a thread
+/// Packs a history's values once their watchers have had them, until it is dropped. It keeps a thread
 /// busy, so run it on the threads for heavy work.
 pub async fn keep_packed<I: Indexes>(history: Reader<I>) -> Infallible {
     let mut packed = None;
@@ -26,29 +27,25 @@ pub async fn keep_packed<I: Indexes>(history: Reader<I>) -> Infallible {
     }
 }
 
-/// The records since `visited` and up to `through`, held weakly so that packing keeps nothing alive.
+/// The records since `visited` and up to `through` that await packing. They are held weakly, so that
+/// packing keeps nothing alive.
 fn unvisited<I: Indexes>(
     view: &View<I>,
     visited: &mut Option<(Origin<I::Note>, Revision)>,
     through: Revision,
 ) -> Vec<Weak<Record<I::Note>>> {
     let mut records = Vec::new();
+    let if_due = |it: &Arc<Record<_>>| it.value.awaits_packing().then(|| Arc::downgrade(it));
     let through = through.clamp(view.floor, view.revision());
     let after = match visited.replace((view.origin(), through)) {
         Some((origin, after)) if origin == view.origin() && after >= view.floor => after,
         _ => {
-            records.extend(view.head.records().iter().map(Arc::downgrade));
+            records.extend(view.head.records().iter().filter_map(if_due));
             view.floor
         }
     };
     for event in view.events(after, through) {
-        records.extend(
-            event
-                .previous
-                .iter()
-                .chain([&event.record])
-                .map(Arc::downgrade),
-        );
+        records.extend(event.versions().filter_map(if_due));
     }
     records
 }

@@ -2,7 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tidemark_history::{Record, Revision, ValueRef};
+use tidemark_history::{KnownBases, Record, Revision, ValueRef};
 use tidemark_kv::block::{self, Entry};
 use tidemark_kv::packed;
 use tidemark_proto::tidemark::v1::Block;
@@ -69,6 +69,7 @@ fn packed_payload(records: &[Fields]) -> Vec<u8> {
     let mut payload = Vec::new();
     packed::write(
         &held.iter().map(Entry::from).collect::<Vec<_>>(),
+        KnownBases::ALL,
         &mut payload,
     );
     payload

@@ -32,6 +32,7 @@ const READ_ONLY: u8 = 10;
 const PACKED_TXN: u8 = 11;
 const REBASE: u8 = 12;
 const PROTECTED_REVOKE: u8 = 13;
+const FIXED_BASE_TXN: u8 = 14;
 
 /// One step of the state machine.
 #[derive(Clone, Debug, PartialEq)]
@@ -44,6 +45,9 @@ pub enum Command {
     /// Like [`Command::Txn`], with the value of every put in its [portable](tidemark_history::portable)
     /// form. It fails if one of those names a base that is not among the [`Bases`](crate::Bases).
     PackedTxn(TxnRequest),
+    /// The same, and its values may name fixed bases. 0.7.0 would fail such a `PackedTxn` and go on with
+    /// a state of its own, whereas it stops at a kind that it does not know.
+    FixedBaseTxn(TxnRequest),
     /// Gives a directory a base, and retires the one that it had.
     Rebase(Rebase),
     /// Refuses reads and watches below this revision from now on.
@@ -179,6 +183,7 @@ impl Command {
                     .into()
             }
             Self::PackedTxn(request) => frame(PACKED_TXN, request),
+            Self::FixedBaseTxn(request) => frame(FIXED_BASE_TXN, request),
             Self::Rebase(rebase) => frame(REBASE, rebase),
             Self::Compact(revision) => frame(COMPACT, &revision.0),
             Self::Trim(revision) => frame(TRIM, &revision.0),
@@ -206,6 +211,7 @@ impl Command {
             Self::Txn(_)
             | Self::VouchedTxn(..)
             | Self::PackedTxn(_)
+            | Self::FixedBaseTxn(_)
             | Self::Rebase(_)
             | Self::Grant(_)
             | Self::Renew(_)
@@ -224,7 +230,7 @@ impl Command {
     /// Whether it touches only a few keys, whatever the store holds.
     pub fn is_narrow(&self) -> bool {
         match self {
-            Self::Txn(txn) | Self::PackedTxn(txn) => is_narrow(txn, true),
+            Self::Txn(txn) | Self::PackedTxn(txn) | Self::FixedBaseTxn(txn) => is_narrow(txn, true),
             _ => matches!(self, Self::Compact(_) | Self::Grant(_) | Self::Renew(_)),
         }
     }
@@ -251,6 +257,7 @@ impl Command {
                 }
             }
             PACKED_TXN => Self::PackedTxn(Message::decode(message)?),
+            FIXED_BASE_TXN => Self::FixedBaseTxn(Message::decode(message)?),
             REBASE => Self::Rebase(Message::decode(message)?),
             COMPACT => Self::Compact(Revision(Message::decode(message)?)),
             TRIM => match Message::decode(message)? {

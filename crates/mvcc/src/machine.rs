@@ -164,7 +164,7 @@ impl Machine {
             Command::VouchedTxn(vouched, request) => {
                 return self.txn(request, ValueForm::Plain, &vouched);
             }
-            Command::PackedTxn(request) => {
+            Command::PackedTxn(request) | Command::FixedBaseTxn(request) => {
                 return self.txn(request, ValueForm::Portable, &Vouched::default());
             }
             Command::Rebase(rebase) => self.bases.rebase(&rebase),

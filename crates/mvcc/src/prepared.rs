@@ -83,7 +83,7 @@ impl Machine {
 
 /// The key of a transaction that writes one, as nearly all of Kubernetes' do.
 fn only_key(command: &Command) -> Option<&[u8]> {
-    let (Command::Txn(txn) | Command::PackedTxn(txn)) = command else {
+    let (Command::Txn(txn) | Command::PackedTxn(txn) | Command::FixedBaseTxn(txn)) = command else {
         return None;
     };
     let [operation] = &txn.success[..] else {

@@ -99,7 +99,11 @@ impl Machine {
                     return Err(Error::KeyNotFound);
                 }
                 let value = match form {
-                    ValueForm::Plain => Value::from(put.value.clone()),
+                    ValueForm::Plain => {
+                        let value = Value::from(put.value.clone());
+                        value.pack();
+                        value
+                    }
                     ValueForm::Portable => {
                         portable::read_inherited(&put.value, |id| self.bases.find(id))
                             .ok_or(Error::RetiredBase)?
@@ -140,8 +144,6 @@ impl Machine {
         vouched: &Vouched,
     ) -> StepResult {
         let is_vouched = vouched.has(&put);
-        // Only the values of a `PackedTxn` come packed.
-        value.pack();
         let mut record = match self.history.draft().head.get(&put.key) {
             Some(old) => Record {
                 key: old.key.clone(),

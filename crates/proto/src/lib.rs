@@ -5,9 +5,10 @@
 //! whatever is kept for long.
 
 /// What Tidemark's processes tell each other about their release. A process uses whatever is new in
-/// a protocol only with peers that have named it. Before you add a command to the log, read
-/// journal/bugs/restarted_members_admit_old_release.md.
-pub const PROTOCOL: u32 = 4;
+/// a protocol only with peers that have named it.
+pub const PROTOCOL: u32 = 5;
+/// The first protocol whose members know the fixed bases.
+pub const FIXED_BASES_PROTOCOL: u32 = 5;
 /// The protocol of 0.7.0, the earliest release that may run beside this one.
 pub const OLDEST_PROTOCOL: u32 = 4;
 

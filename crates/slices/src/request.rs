@@ -1,7 +1,7 @@
 //! What a holder asks of its source.
 
 use bytes::Bytes;
-use tidemark_history::{KeyRange, Revision};
+use tidemark_history::{KeyRange, KnownBases, Revision};
 use tidemark_proto::tidemark::v1::{SliceJoin, SliceRequest, SliceShard, slice_join};
 use tonic::Status;
 
@@ -58,6 +58,7 @@ impl From<Request> for SliceRequest {
             reach: request.reach.0,
             joins: request.joins.into_iter().map(Into::into).collect(),
             leaves: request.leaves,
+            known_bases: KnownBases::ALL.into(),
         }
     }
 }

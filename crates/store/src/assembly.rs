@@ -120,6 +120,7 @@ pub fn assemble(
             never = discarded_revisions::skip(&member) => match never {},
             never = timeline::keep_named(&member, seed) => match never {},
             never = run_pooled(keep_outlined(member.clone())) => match never {},
+            never = run_pooled(tidemark_kv::keep_packed(member.published.history().clone())) => match never {},
             never = retention::run(member.clone(), limits) => match never {},
         };
         drop(end_streams);

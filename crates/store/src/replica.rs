@@ -9,6 +9,7 @@ use tidemark_history::{HistoryId, Revision};
 use tidemark_mvcc::{Command, Drift, Machine, Outcome, State};
 
 use crate::lookahead;
+use crate::values::known_bases;
 
 pub(crate) type Reply = Result<Outcome, Error>;
 
@@ -57,11 +58,11 @@ impl StateMachine for Replica {
         self.machine.set_identity(HistoryId(history));
     }
 
-    fn freeze(&mut self) -> Chunks {
+    fn freeze(&mut self, version: u32) -> Chunks {
         Box::new(
             self.machine
                 .state()
-                .chunks()
+                .chunks_for(known_bases(version))
                 .enumerate()
                 .map(|(position, bytes)| Chunk {
                     // The first chunk is only a header.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use tidemark_proto::OLDEST_PROTOCOL;
 use tokio::sync::mpsc;
 
 use super::{Engine, Event, Exit, Readiness};
@@ -264,7 +265,7 @@ impl<R: Send + 'static> Engine<R> {
             let history = random_id(&mut self.random);
             self.propose_membership(Membership {
                 history,
-                ..self.membership.clone()
+                ..self.membership_with_reached_version()
             });
         }
         if self.must_renew_membership() && self.may_change() {
@@ -375,7 +376,19 @@ impl<R: Send + 'static> Engine<R> {
         self.raft.prs().get(id).map_or(0, |its| its.matched)
     }
 
-    /// Names and promotes members that have joined.
+    /// The membership, requiring the version that all members are known to have reached. Every log then
+    /// has that requirement before any command that needs it.
+    fn membership_with_reached_version(&self) -> Membership {
+        let (mut membership, reached) = (self.membership.clone(), self.lowest_version());
+        if reached > OLDEST_PROTOCOL {
+            for member in &mut membership.members {
+                member.least_version = member.least_version.max(reached);
+            }
+        }
+        membership
+    }
+
+    /// Names and promotes members that have joined, and records the version that all have reached.
     pub(super) fn tick_members(&mut self) {
         self.tick_lone_store();
         let recent_commits = &mut self.changes.recent_commits;
@@ -386,7 +399,7 @@ impl<R: Send + 'static> Engine<R> {
         if self.membership.history == 0 || !self.may_change() {
             return;
         }
-        let mut membership = self.membership.clone();
+        let mut membership = self.membership_with_reached_version();
         for member in membership
             .members
             .iter_mut()

@@ -404,7 +404,7 @@ impl<R: Send + 'static> Engine<R> {
             Request::Excuse(learner, replier) => drop(replier.send(self.excuse(learner))),
             Request::Subscribe(subscription, outbox) => self.subscribe(subscription, outbox),
             Request::Copy(replier) => drop(replier.send(self.copy_log())),
-            Request::SendSnapshot(sender) => self.send_snapshot(sender),
+            Request::SendSnapshot(version, sender) => self.send_snapshot(version, sender),
         }
     }
 
@@ -492,6 +492,7 @@ impl<R: Send + 'static> Engine<R> {
         self.shared.status.send_modify(|status| {
             status.id = self.id;
             status.history = self.membership.history;
+            status.required_version = self.membership.required_version();
             status.predecessors = self.membership.superseded.clone();
             let members = self.membership.members.iter();
             status.members = Vec::from_iter(members.map(|member| Member {

@@ -316,7 +316,12 @@ impl<R: Send + 'static> Engine<R> {
             .members
             .iter()
             .map(|it| self.version_of(it.id));
-        versions.fold(self.shared.config.version, u32::min)
+        // A log can hold commands that need a membership's version before its member has heard that
+        // the membership is committed.
+        let proposed = self.proposed_memberships();
+        let required = proposed.iter().map(Membership::required_version).max();
+        let lowest = versions.min().max(required).unwrap_or(u32::MAX);
+        lowest.min(self.shared.config.version)
     }
 
     /// Notes that every one of `members` is known to have reached `version`.
@@ -328,8 +333,12 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    pub(super) fn publish_lowest_version(&self) {
+    pub(super) fn publish_lowest_version(&mut self) {
         let lowest = self.lowest_version();
+        // Its link refuses such a peer's next report, but it must be sent nothing more either.
+        for peer in self.peers.values_mut() {
+            peer.is_compatible &= peer.report.as_ref().is_none_or(|it| it.version >= lowest);
+        }
         self.shared.status.send_if_modified(|status| {
             std::mem::replace(&mut status.lowest_version, lowest) != lowest
         });

@@ -113,17 +113,20 @@ impl<R: Send + 'static> Engine<R> {
         self.watch_invited_followers();
     }
 
-    /// The state as of the last entry handed to the applier.
-    fn freeze(&self) -> (SnapshotHeader, oneshot::Receiver<Chunks>) {
+    /// The state as of the last entry handed to the applier, for a reader of this version.
+    fn freeze(&self, version: u32) -> (SnapshotHeader, oneshot::Receiver<Chunks>) {
         let (sender, chunks) = oneshot::channel();
-        self.submit(Job::Freeze(sender));
+        self.submit(Job::Freeze(version, sender));
         (self.snapshot_header(), chunks)
     }
 
     pub(super) fn copy_log(&mut self) -> LogCopy {
         self.store_new_entries();
         let rest = (self.raft.store()).recent_from(self.raft.raft_log.applied + 1);
-        (self.freeze().1, rest.cloned().collect())
+        (
+            self.freeze(self.shared.config.version).1,
+            rest.cloned().collect(),
+        )
     }
 
     pub(super) fn snapshot_header(&self) -> SnapshotHeader {
@@ -138,7 +141,7 @@ impl<R: Send + 'static> Engine<R> {
         let saving = Saving::default();
         (self.snapshots.saving, self.snapshots.retry_at) = (Some(saving.clone()), None);
         self.shared.replay_cost.store(0, Ordering::Relaxed);
-        let (header, chunks) = self.freeze();
+        let (header, chunks) = self.freeze(self.shared.config.version);
         let race = self.snapshots.races.start(&self.shared);
         let pace = Pace {
             race: Arc::downgrade(&race),
@@ -252,11 +255,11 @@ impl<R: Send + 'static> Engine<R> {
         }
     }
 
-    pub(super) fn send_snapshot(&mut self, sender: mpsc::Sender<SnapshotPiece>) {
+    pub(super) fn send_snapshot(&mut self, version: u32, sender: mpsc::Sender<SnapshotPiece>) {
         if self.membership.history == 0 || self.raft.raft_log.applied == 0 {
             return;
         }
-        let (header, chunks) = self.freeze();
+        let (header, chunks) = self.freeze(version);
         let race = self.snapshots.races.start(&self.shared);
         self.workers.spawn("send-snapshot", async move {
             let Ok(chunks) = chunks.await else { return };
@@ -422,7 +425,7 @@ pub(super) async fn fetch<'a>(
     let opened = timeout(
         TRANSFER_PATIENCE,
         client.fetch_snapshot(SnapshotRequest {
-            protocol: tidemark_proto::PROTOCOL,
+            protocol: shared.config.version,
         }),
     )
     .await?;

@@ -24,7 +24,8 @@ const MAGIC: &[u8; 8] = b"TIDEMARK";
 /// Version 5 has it too. Its `member` file may say that the member is paused, which 0.5.0 would ignore.
 /// Its logs and snapshots may hold packed values.
 /// Version 6 has it too. Its logs may hold protected revocations.
-pub const VERSION: u32 = 6;
+/// Version 7 has it too. Its logs and snapshots may hold values that are packed against fixed bases.
+pub const VERSION: u32 = 7;
 pub const FILE_HEADER_BYTES: u64 = 24;
 const RECORD_HEADER_BYTES: usize = 24;
 /// Marks a file that is not complete yet.

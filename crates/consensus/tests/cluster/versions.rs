@@ -169,3 +169,47 @@ async fn a_member_that_returns_with_an_older_release_than_all_had_is_refused() {
     cluster.settle().await;
     cluster.assert_holds_all_writes().await;
 }
+
+/// Starts three members, of which the last is upgraded later if `is_rolling`.
+async fn all_at_the_newer_version(is_rolling: bool) -> Cluster {
+    let mut cluster = upgraded();
+    cluster.members[2].version = NEWER - u32::from(is_rolling);
+    cluster.start_all();
+    cluster.settle().await;
+    if is_rolling {
+        sleep(seconds(5)).await;
+        assert!((0..3).all(|member| cluster.status(member).required_version < NEWER));
+        cluster.terminate(2).await.unwrap();
+        cluster.members[2].version = NEWER;
+        cluster.boot(2);
+        cluster.settle().await;
+    }
+    sleep(seconds(5)).await;
+    assert!((0..3).all(|member| cluster.status(member).required_version == NEWER));
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_power_cut_an_emptied_member_older_than_all_had_reached_is_still_refused() {
+    for is_rolling in [false, true] {
+        let mut cluster = all_at_the_newer_version(is_rolling).await;
+        cluster.write(0, 1).await;
+        for member in 0..3 {
+            cluster.kill(member).await;
+        }
+        cluster.wipe(2);
+        cluster.members[2].version = NEWER - 1;
+        (0..3).for_each(|member| cluster.boot(member));
+        sleep(seconds(10)).await;
+        for member in [0, 1] {
+            assert_eq!(cluster.status(member).outdated_members.len(), 1);
+        }
+        assert_eq!(cluster.node(2).progress().logged, 0);
+
+        cluster.kill(2).await;
+        cluster.members[2].version = NEWER;
+        cluster.boot(2);
+        cluster.settle().await;
+        cluster.assert_holds_all_writes().await;
+    }
+}

@@ -49,7 +49,7 @@ pub async fn changes<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -
     let history_key = (view.identity.0, call.front.backend.era());
     call.leave_write_path(threads::pool);
     let (mut writer, response) = call.begin_response(bulk::CHUNK_BYTES);
-    let frames = frames.join();
+    let frames = frames.join(request.known_bases.into());
     threads::pool().spawn(async move {
         let in_range = |event: &&Event<_>| keys.contains(&event.record.key);
         let events = Vec::from_iter(view.events(after, through).filter(in_range).cloned());

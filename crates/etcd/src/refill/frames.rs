@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_history::{KeyRange, Revision};
+use tidemark_history::{KeyRange, KnownBases, Revision};
 use tidemark_kv::block::{Entry, TARGET_BYTES};
 use tidemark_kv::packed::Frame;
 use tidemark_proto::etcdserverpb::ResponseHeader;
@@ -90,23 +90,24 @@ struct Cuts {
     keys: Vec<Bytes>,
 }
 
-/// The frames of the scans now running. They are freed shortly after the last one ends.
+/// The frames of the scans now running, by the bases that their readers know. They are freed shortly
+/// after the last one ends.
 #[derive(Default)]
-pub struct SharedFrames(Mutex<Weak<Frames>>);
+pub struct SharedFrames(Mutex<BTreeMap<KnownBases, Weak<Frames>>>);
 
 impl SharedFrames {
-    pub fn join(&self) -> Arc<Frames> {
-        let mut current = self.0.lock();
+    pub fn join(&self, known: KnownBases) -> Arc<Frames> {
+        let mut all = self.0.lock();
+        let current = all.entry(known).or_default();
         current.upgrade().unwrap_or_else(|| {
-            let frames = Arc::default();
+            let frames = Arc::new(Frames(Mutex::default(), known));
             *current = Arc::downgrade(&frames);
             frames
         })
     }
 }
 
-#[derive(Default)]
-pub struct Frames(Mutex<Kept>);
+pub struct Frames(Mutex<Kept>, KnownBases);
 
 #[derive(Default)]
 struct Kept {
@@ -139,7 +140,7 @@ impl Frames {
     ) -> (Frame, Weak<OnceCell<Frame>>) {
         let cell = Arc::clone(self.0.lock().by_name.entry(name.clone()).or_default());
         let compress = async {
-            let frame = Frame::new(entries);
+            let frame = Frame::new(entries, self.1);
             self.0.lock().account_for(name, frame.payload.len());
             frame
         };

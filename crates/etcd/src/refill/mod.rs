@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use tidemark_history::{Indexes, KeyRange, Revision, Snapshot, View};
+use tidemark_history::{Indexes, KeyRange, KnownBases, Revision, Snapshot, View};
 use tidemark_kv::Error;
 use tidemark_kv::block::Entry;
 use tidemark_kv::protobuf::{field_len, put_field};
@@ -58,7 +58,8 @@ pub async fn split<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> 
         return call.pipe(&*upstream, request).await;
     }
     call.front.backend.ready().await?;
-    let frames = frames.join();
+    // Cuts hold no values, so all callers share them.
+    let frames = frames.join(KnownBases::ALL);
     let answer = {
         let view = call.front.view();
         call.recheck_held_secrets(std::slice::from_ref(&keys))
@@ -110,7 +111,7 @@ pub async fn scan<B: Backend>(mut call: Call<B>, frames: Arc<SharedFrames>) -> R
     };
     call.leave_write_path(threads::pool);
     let (mut writer, response) = call.begin_response(bulk::CHUNK_BYTES);
-    let (front, frames) = (call.front.clone(), frames.join());
+    let (front, frames) = (call.front.clone(), frames.join(request.known_bases.into()));
     threads::pool().spawn(async move {
         let sending = scan.send(&mut writer, &frames, &front.join_storm);
         let outcome = bulk::within_lifetime(sending).await;

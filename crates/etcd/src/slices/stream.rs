@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use futures::FutureExt;
-use tidemark_history::{HistoryId, Indexes, KeyRange, Revision};
+use tidemark_history::{HistoryId, Indexes, KeyRange, KnownBases, Revision};
 use tidemark_kv::Error;
 use tidemark_kv::block::{Entry, TARGET_BYTES};
 use tidemark_kv::validate::MAX_REQUEST_BYTES;
@@ -87,6 +87,7 @@ struct Stream<B: Backend> {
     unfinished: VecDeque<(Outgoing<Note<B>>, Instant)>,
     /// Held while there are any, so that other streams can use their frames.
     frames: Option<Arc<Frames>>,
+    known_bases: KnownBases,
 }
 
 /// Begins the response, and a task that writes it.
@@ -156,6 +157,7 @@ impl<B: Backend> Stream<B> {
             left: Vec::new(),
             unfinished: VecDeque::new(),
             frames: None,
+            known_bases: KnownBases::NONE,
         }
     }
 
@@ -230,6 +232,7 @@ impl<B: Backend> Stream<B> {
     fn accept(&mut self, request: Option<SliceRequest>) -> Result<(), Status> {
         let closed = || Status::cancelled("tidemark: the holder has closed the stream");
         let request = request.ok_or_else(closed)?;
+        self.known_bases = request.known_bases.into();
         let request = Request::try_from(request)?;
         self.reach = self.reach.max(request.reach);
         if self.mailbox.reach(request.reach) {
@@ -397,9 +400,10 @@ impl<B: Backend> Stream<B> {
         let shared = all.first().and_then(|delivery| delivery.frame.as_ref());
         let compress = || match entries.is_empty() {
             true => Frame::default(),
-            false => Frame::new(&entries),
+            false => Frame::new(&entries, self.known_bases),
         };
-        let frame = match shared.filter(|_| !lacks_a_state) {
+        let may_share = !lacks_a_state && self.known_bases == KnownBases::ALL;
+        let frame = match shared.filter(|_| may_share) {
             Some(frame) => frame.get_or_init(compress).clone(),
             None => compress(),
         };
@@ -453,7 +457,7 @@ impl<B: Backend> Stream<B> {
             }
         }
         let (message, entries) = update.finish();
-        let frame = Frame::new(&entries);
+        let frame = Frame::new(&entries, self.known_bases);
         let unfinished = answers.into_iter().flatten().map(|(contents, _)| contents);
         let unfinished = unfinished.filter(|contents| !contents.is_sent());
         (self.unfinished).extend(unfinished.map(|contents| (contents, Instant::now())));
@@ -491,7 +495,7 @@ impl<B: Backend> Stream<B> {
             let (message, entries) = update.finish();
             let frame = match may_be_shared {
                 true => self.shared_frame(&entries).await,
-                false => Frame::new(&entries),
+                false => Frame::new(&entries, self.known_bases),
             };
             self.put(message, frame).await?;
             if !contents.is_sent() {
@@ -506,7 +510,9 @@ impl<B: Backend> Stream<B> {
 
     /// The frame of consecutive records, which a scan or another stream may have compressed.
     async fn shared_frame(&mut self, entries: &[Entry<'_>]) -> Frame {
-        let frames = self.frames.get_or_insert_with(|| self.slices.frames.join());
+        let frames = self
+            .frames
+            .get_or_insert_with(|| self.slices.frames.join(self.known_bases));
         let contents = refill::Contents::of_records(entries);
         let history = (self.identity.0, self.era);
         (frames.compress(history, contents, entries)).await

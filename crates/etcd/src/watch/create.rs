@@ -200,6 +200,7 @@ impl<B: Backend> WatchStream<B> {
         } else {
             request.watch_id
         };
+        let portable_for = (request.takes_portable_values).then_some(request.known_bases.into());
         // Only if the origin is the same before and after is it the one that the cursor follows.
         let group = match &source {
             Source::Local(local)
@@ -214,7 +215,7 @@ impl<B: Backend> WatchStream<B> {
                     wants_puts: local.wants_puts,
                     wants_deletes: local.wants_deletes,
                     wants_previous: local.wants_previous,
-                    takes_portable_values: request.takes_portable_values,
+                    portable_for,
                 };
                 Some(self.groups.join(shape, origin))
             }
@@ -232,7 +233,7 @@ impl<B: Backend> WatchStream<B> {
                 group,
                 fragment,
                 periodic_progress,
-                takes_portable_values: request.takes_portable_values,
+                portable_for,
                 quiet: true,
                 announced: Revision(0),
                 _memory: memory,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use prost::encoding::int32;
-use tidemark_history::{Record, Revision, Value, portable};
+use tidemark_history::{KnownBases, Record, Revision, Value, portable};
 use tidemark_kv::block::{self, Entry};
 use tidemark_kv::protobuf::{
     field_len, key_value_field_len, put_field, put_key_value, put_key_value_head,
@@ -107,7 +107,11 @@ impl<N> Change<N> {
 
 /// Gives the values of `changes` the form in which they are held, and says so in `response`. It leaves
 /// them alone if they are all short, or too many to be copied at once.
-pub fn make_portable<N>(response: &mut WatchResponse, changes: &mut [Change<N>]) {
+pub fn make_portable<N>(
+    response: &mut WatchResponse,
+    changes: &mut [Change<N>],
+    known: KnownBases,
+) {
     let is_long = |change: &Change<N>| match change {
         Change::Local { record, .. } => record.value.len() >= Value::MIN_PACKED_BYTES,
         Change::Relayed(_) => false,
@@ -118,7 +122,7 @@ pub fn make_portable<N>(response: &mut WatchResponse, changes: &mut [Change<N>])
     response.portable_values = true;
     let portable_form = |value: &Value| {
         let mut bytes = Vec::with_capacity(16 + value.held_len());
-        portable::write(value, &mut bytes);
+        portable::write(value, known, &mut bytes);
         Bytes::from(bytes)
     };
     let key_value = |record: &Record<N>| KeyValue {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_history::{Origin, Revision};
+use tidemark_history::{KnownBases, Origin, Revision};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
@@ -34,7 +34,8 @@ pub struct Shape {
     pub wants_puts: bool,
     pub wants_deletes: bool,
     pub wants_previous: bool,
-    pub takes_portable_values: bool,
+    /// The bases that its caller knows, if that takes values in their portable form.
+    pub portable_for: Option<KnownBases>,
 }
 
 /// A group's events after some revision and up to `through`, of which there is at least one.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use futures::FutureExt;
-use tidemark_history::{HistoryId, Indexes, Revision};
+use tidemark_history::{HistoryId, Indexes, KnownBases, Revision};
 use tidemark_kv::Error;
 use tidemark_net::Permit;
 use tidemark_proto::etcdserverpb::WatchResponse;
@@ -60,7 +60,8 @@ pub struct Watch<I: Indexes> {
     pub fragment: bool,
     pub periodic_progress: bool,
     /// Whether values may be sent as they are held, which a cache asks for.
-    pub takes_portable_values: bool,
+    /// The bases that its caller knows, if that takes values in their portable form.
+    pub portable_for: Option<KnownBases>,
     /// No event has been sent since the last periodic tick.
     pub quiet: bool,
     /// The revision of the last event or notification that the client was sent. Every later event
@@ -196,9 +197,11 @@ impl<B: Backend> WatchStream<B> {
             watch_id: id,
             ..WatchResponse::default()
         };
-        let prepare = match watch.takes_portable_values {
-            true => events::make_portable,
-            false => |_: &mut _, _: &mut _| (),
+        let portable_for = watch.portable_for;
+        let prepare = |response: &mut _, changes: &mut [_]| {
+            if let Some(known) = portable_for {
+                events::make_portable(response, changes, known);
+            }
         };
         if let Some(group) = watch.sharing_group()
             && let Some(length) = events::whole_length(&response, &changes)

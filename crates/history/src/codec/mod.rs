@@ -1,12 +1,12 @@
-//! Packs a value by itself, and unpacks that or what 0.6.0 packed against a base.
+//! Packs a value against a fixed base, and unpacks that or what earlier releases packed.
 //!
 //! A code's length shows in answers and metrics. If it depended on another value, a caller could read
-//! that value by writing guesses at it. So nothing here can pack against a base.
+//! that value by writing guesses at it. So the packer takes no base from its caller.
 //!
 //! A code is a list of steps, and then the literal bytes that they consume:
 //!
 //! ```text
-//! number of steps u32 | steps | literals
+//! number of steps u24 | number of the fixed base u8 | steps | literals
 //! step: literal length u8 | copy length u8 | copy source u16
 //! ```
 //!
@@ -14,12 +14,15 @@
 //! Runs of hexadecimal digits, which are most of what is unique to an object, take half the room
 //! (journal/records.md has the figures).
 
+mod fixed;
 mod pack;
 
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, OnceLock};
 
 use sha2::{Digest, Sha256};
 
+pub use self::fixed::KnownBases;
+use self::pack::WordIndex;
 pub(crate) use self::pack::pack;
 
 /// As in 0.6.0. A base's id depends on it.
@@ -31,7 +34,7 @@ const IS_OWN: u16 = 0x8000;
 /// Unpacking copies this many bytes at a time, and lets the next step overwrite the excess.
 const STRIDE: usize = 32;
 
-/// The text that a code of 0.6.0 refers to: the start of an earlier value. No held value needs one.
+/// The text that a code refers to. It is a fixed one, or for a code of 0.6.0 the start of an earlier value.
 #[derive(Clone)]
 pub struct Base(Arc<Text>);
 
@@ -42,24 +45,40 @@ struct Text {
     /// It ends in [`STRIDE`] zeros that are no part of it.
     padded: Box<[u8]>,
     id: OnceLock<BaseId>,
+    /// What its codes name it by. Zero unless it is a fixed base.
+    number: u8,
+    words: OnceLock<WordIndex>,
 }
 
 type Step = [u8; 4];
 
 impl Base {
-    /// The base that was taken from `sample`.
+    /// The base that 0.6.0 took from `sample`.
     pub fn new(sample: &[u8]) -> Self {
-        let text = &sample[..sample.len().min(MAX_BASE_BYTES)];
+        Self::numbered(0, &sample[..sample.len().min(MAX_BASE_BYTES)])
+    }
+
+    fn numbered(number: u8, text: &[u8]) -> Self {
         Self(Arc::new(Text {
             padded: [text, &[0; STRIDE]].concat().into(),
             id: OnceLock::new(),
+            number,
+            words: OnceLock::new(),
         }))
     }
 
     /// The base of values that refer to nothing but themselves.
     pub fn empty() -> &'static Self {
-        static EMPTY: LazyLock<Base> = LazyLock::new(|| Base::new(&[]));
-        &EMPTY
+        Self::fixed(0).expect("it is the first")
+    }
+
+    /// The fixed base that `code` names, if this release has it.
+    pub(crate) fn of_code(code: &[u8]) -> Option<&'static Self> {
+        Self::fixed(split(code)?.0)
+    }
+
+    fn number(&self) -> u8 {
+        self.0.number
     }
 
     /// The start of its text's SHA-256. With a faster hash, a writer could craft a value whose id
@@ -78,9 +97,9 @@ impl Base {
 
     /// The length that `code` unpacks to, or `None` if it is not a code for this base.
     pub(crate) fn check(&self, code: &[u8]) -> Option<usize> {
-        let (steps, literals) = split(code)?;
+        let (number, steps, literals) = split(code)?;
         let base_length = self.text().len();
-        let (mut length, mut consumed, mut fits) = (0, 0, true);
+        let (mut length, mut consumed, mut fits) = (0, 0, number == self.number());
         for &step in steps {
             let (literal, is_hex, copy, source, is_own) = parse(step);
             consumed += literal;
@@ -96,7 +115,7 @@ impl Base {
     /// Appends the `length` bytes of a code that was packed against this base, or has passed
     /// [`Base::check`].
     pub(crate) fn unpack(&self, code: &[u8], length: usize, out: &mut Vec<u8>) {
-        let (steps, mut literals) = split(code).expect("the code was checked");
+        let (_, steps, mut literals) = split(code).expect("the code was checked");
         let start = out.len();
         out.resize(start + length + STRIDE, 0);
         let (value, mut end) = (&mut out[start..], 0);
@@ -126,11 +145,13 @@ impl Base {
     }
 }
 
-fn split(code: &[u8]) -> Option<(&[Step], &[u8])> {
-    let (count, rest) = code.split_first_chunk()?;
-    let length = (u32::from_le_bytes(*count) as usize).checked_mul(size_of::<Step>())?;
+/// The number of its base, its steps and its literals. 0.7.0 reads that number as part of the count, and
+/// so refuses a code that names a fixed base.
+fn split(code: &[u8]) -> Option<(u8, &[Step], &[u8])> {
+    let (&[low, middle, high, number], rest) = code.split_first_chunk()?;
+    let length = u32::from_le_bytes([low, middle, high, 0]) as usize * size_of::<Step>();
     let (steps, literals) = rest.split_at_checked(length)?;
-    Some((steps.as_chunks().0, literals))
+    Some((number, steps.as_chunks().0, literals))
 }
 
 /// The literal length, whether that counts pairs of digits, the copy length, its source, and whether

@@ -1,43 +1,77 @@
 //! Finds the steps of a code.
 
-use super::{IS_HEX, IS_OWN, Step};
+use super::{Base, IS_HEX, IS_OWN, KnownBases, Step};
 
 const MAX_COPY: usize = u8::MAX as usize;
 const MAX_LITERALS: usize = !IS_HEX as usize;
 /// Fewer digits do not pay for a step of their own.
 const MIN_HEX_DIGITS: usize = 16;
 const HASH_BITS: u32 = 11;
+const BASE_HASH_BITS: u32 = 13;
+/// So many places in the base are tried for each word.
+const PLACES: usize = 2;
 /// The shortest copy. Shorter ones save little beside their steps, and slow unpacking down.
 const WORD: usize = size_of::<u64>();
 
-/// Some bytes that occur earlier in the value.
+/// Some bytes that occur in the base, or earlier in the value.
 #[derive(Clone, Copy, Default)]
 struct Copy {
     from: usize,
     length: usize,
+    is_own: bool,
 }
 
-/// Appends the code of `value`.
-pub(crate) fn pack(value: &[u8], code: &mut Vec<u8>) {
+/// By the hash of a word, the first places at which a base has such a word.
+pub(super) struct WordIndex(Box<[[u16; PLACES]; 1 << BASE_HASH_BITS]>);
+
+impl WordIndex {
+    fn new(text: &[u8]) -> Self {
+        assert!(text.len() <= usize::from(IS_OWN), "a base is too long");
+        let mut table = vec![[0; PLACES]; 1 << BASE_HASH_BITS];
+        // A base begins with what is most common, so its earlier places displace its later ones.
+        for at in (0..text.len().saturating_sub(WORD - 1)).rev() {
+            let places = &mut table[hash(word(text, at), BASE_HASH_BITS)];
+            places.rotate_right(1);
+            places[0] = at as u16;
+        }
+        Self(table.try_into().expect("it has that length"))
+    }
+}
+
+/// Appends the code of `value`, for a reader that knows these bases.
+pub(crate) fn pack(value: &[u8], known: KnownBases, code: &mut Vec<u8>) {
+    let base = Base::for_value(value, known);
+    let (text, padded) = (base.text(), &*base.0.padded);
+    let words = &base.0.words.get_or_init(|| WordIndex::new(text)).0;
     let mut writer = Writer::new(code, value.len());
     let mut own = [0_u32; 1 << HASH_BITS];
     let (mut written, mut at, mut misses) = (0, 0, 0);
     while at + WORD <= value.len() {
-        let mut best = Copy::default();
-        let from = std::mem::replace(&mut own[hash(value, at)], at as u32) as usize;
-        if at - from <= usize::from(!IS_OWN) && word(value, from) == word(value, at) {
+        let (wanted, mut best) = (word(value, at), Copy::default());
+        let from = std::mem::replace(&mut own[hash(wanted, HASH_BITS)], at as u32) as usize;
+        if at - from <= usize::from(!IS_OWN) && word(value, from) == wanted {
             // A copy never overlaps its source, so that it can be made in strides.
-            let length = common_length(&value[from..at], &value[at..]);
-            best = Copy { from, length };
+            best = Copy::of(&value[..at], from, &value[at..], true);
+        }
+        for from in words[hash(wanted, BASE_HASH_BITS)].map(usize::from) {
+            if word(padded, from) == wanted {
+                let copy = Copy::of(text, from, &value[at..], false);
+                if copy.length > best.length {
+                    best = copy;
+                }
+            }
         }
         if best.length < WORD {
             // The longer nothing is found, the less often it looks. A copy is extended backwards anyway.
             misses += 1;
-            at += 1 + misses / 8;
+            at += 1 + misses / 16;
             continue;
         }
-        let room = at - best.from - best.length;
-        let earlier = value[..best.from]
+        let (source, room) = match best.is_own {
+            true => (value, at - best.from - best.length),
+            false => (text, usize::MAX),
+        };
+        let earlier = source[..best.from]
             .iter()
             .rev()
             .zip(value[written..at].iter().rev());
@@ -52,7 +86,19 @@ pub(crate) fn pack(value: &[u8], code: &mut Vec<u8>) {
         at = written;
     }
     writer.literals(&value[written..]);
-    writer.finish();
+    writer.finish(base);
+}
+
+impl Copy {
+    /// As much of `wanted` as `source` has at `from`.
+    #[inline(always)]
+    fn of(source: &[u8], from: usize, wanted: &[u8], is_own: bool) -> Self {
+        Self {
+            from,
+            length: common_length(&source[from..], wanted),
+            is_own,
+        }
+    }
 }
 
 #[inline(always)]
@@ -60,10 +106,9 @@ fn word(bytes: &[u8], at: usize) -> u64 {
     u64::from_le_bytes(*bytes[at..].first_chunk().expect("a word is left"))
 }
 
-/// Of the word at `at`.
 #[inline(always)]
-fn hash(bytes: &[u8], at: usize) -> usize {
-    (word(bytes, at).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - HASH_BITS)) as usize
+fn hash(word: u64, bits: u32) -> usize {
+    (word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - bits)) as usize
 }
 
 #[inline(always)]
@@ -134,8 +179,11 @@ impl<'a> Writer<'a> {
 
     /// Writes the copy of the bytes at `at` in the value.
     fn copy(&mut self, at: usize, copy: Copy) {
-        let source = (at - copy.from) as u16 | IS_OWN;
         for done in (0..copy.length).step_by(MAX_COPY) {
+            let source = match copy.is_own {
+                true => (at - copy.from) as u16 | IS_OWN,
+                false => (copy.from + done) as u16,
+            };
             self.step((copy.length - done).min(MAX_COPY) as u8, source);
         }
     }
@@ -146,12 +194,14 @@ impl<'a> Writer<'a> {
         self.code.extend_from_slice(&step);
     }
 
-    fn finish(mut self) {
+    fn finish(mut self, base: &Base) {
         if self.open.is_some() {
             self.step(0, 0);
         }
         let steps = (self.code.len() - self.start - size_of::<u32>()) / size_of::<Step>();
-        self.code[self.start..][..size_of::<u32>()].copy_from_slice(&(steps as u32).to_le_bytes());
+        let [low, middle, high, _] = (steps as u32).to_le_bytes();
+        let head = [low, middle, high, base.number()];
+        self.code[self.start..][..head.len()].copy_from_slice(&head);
         self.code.extend_from_slice(&self.literals);
     }
 }

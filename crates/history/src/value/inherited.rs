@@ -7,8 +7,8 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use super::{Form, Value};
-use crate::Base;
+use super::{Form, MAX_PACKED_BYTES, Value};
+use crate::{Base, KnownBases};
 
 pub(super) struct Inherited {
     pub base: Base,
@@ -18,39 +18,30 @@ pub(super) struct Inherited {
 }
 
 impl Value {
-    /// Like [`Value::from_code`], but keeps the code if it is shorter than the value's own.
+    /// Takes a code of 0.6.0, if it can be unpacked. It is packed anew, unless that would make it longer.
     pub(super) fn inheriting(base: &Base, code: &[u8], outline: &[u8]) -> Option<Self> {
-        let own = Self::from_code(base, code, outline)?;
-        let own_length = own.held_len() - outline.len();
-        if own_length <= code.len() {
-            return Some(own);
+        let length = base.check(code).filter(|&it| it <= MAX_PACKED_BYTES)?;
+        let inherited = |own_length| {
+            let held = Inherited {
+                base: base.clone(),
+                code: code.into(),
+                own_length,
+            };
+            Form::Inherited(Arc::new(held), outline.into())
+        };
+        let own = Self::new(length, inherited(0).packed_anew(length, KnownBases::ALL));
+        match own.held_len() - outline.len() {
+            own_length if own_length <= code.len() => Some(own),
+            own_length => Some(Self::new(length, inherited(own_length))),
         }
-        let held = Arc::new(Inherited {
-            base: base.clone(),
-            code: code.into(),
-            own_length,
-        });
-        Some(Self::new(own.length, Form::Inherited(held, outline.into())))
     }
 
     /// Gives it the form that it has by itself, which is quicker to send. One that is being read is left as it is.
     pub fn leave_base(&self) {
-        let own = match self.form.read().own(self.length) {
+        let own = match self.form.read().for_reader(self.length, KnownBases::ALL) {
             Cow::Owned(own) => own,
             Cow::Borrowed(_) => return,
         };
         self.try_set(own);
-    }
-}
-
-impl Form {
-    /// The form on which no other value has a bearing.
-    pub(super) fn own(&self, length: usize) -> Cow<'_, Self> {
-        match self {
-            Self::Inherited(held, outline) => {
-                Cow::Owned(Self::repacked(&held.base, &held.code, length, outline))
-            }
-            _ => Cow::Borrowed(self),
-        }
     }
 }

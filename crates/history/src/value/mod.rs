@@ -6,6 +6,7 @@
 mod inherited;
 pub mod portable;
 
+use std::borrow::Cow;
 use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
@@ -14,11 +15,14 @@ use bytes::Bytes;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
 use self::inherited::Inherited;
-use crate::{Base, codec};
+use crate::{Base, KnownBases, codec};
 
 /// A longer value is left for its readers to share, since each would hold an unpacked copy. Files hold
 /// codes of up to this length, so it must never fall.
 const MAX_PACKED_BYTES: usize = 256 << 10;
+
+/// With no base, a shorter value has too little to refer to.
+const MIN_PACKED_WITHOUT_BASE: usize = 1 << 10;
 
 /// The bytes of one version of a key. Their form may change, but never what is read.
 pub struct Value {
@@ -47,7 +51,7 @@ enum Form {
 /// A packed value, borrowed from where it is held or from a block.
 #[derive(Clone, Copy)]
 pub struct Packed<'a> {
-    /// It refers to nothing but itself.
+    /// It refers to nothing but itself and the fixed base that it names.
     pub code: &'a [u8],
     /// What its packer learned from it, for the caches. It may be empty.
     pub outline: &'a [u8],
@@ -78,7 +82,7 @@ pub enum Contents<'a> {
 impl<'a> Packed<'a> {
     /// Takes a code that came from elsewhere, if it can be unpacked.
     pub fn checked(code: &'a [u8], outline: &'a [u8]) -> Option<Self> {
-        let length = Base::empty()
+        let length = Base::of_code(code)?
             .check(code)
             .filter(|&it| it <= MAX_PACKED_BYTES)?;
         Some(Self {
@@ -89,15 +93,22 @@ impl<'a> Packed<'a> {
     }
 
     fn append_to(self, out: &mut Vec<u8>) {
-        Base::empty().unpack(self.code, self.length, out);
+        self.base().unpack(self.code, self.length, out);
+    }
+
+    fn base(self) -> &'static Base {
+        Base::of_code(self.code).expect("the code was checked")
     }
 }
 
 /// The code of `value`, if that is shorter. Even a small saving counts, since a block brings the
 /// outlines of packed values only.
-fn code_of(value: &[u8]) -> Option<Vec<u8>> {
+fn code_of(value: &[u8], known: KnownBases) -> Option<Vec<u8>> {
+    if !Value::is_packable(value.len(), known) {
+        return None;
+    }
     let mut code = Vec::with_capacity(value.len());
-    codec::pack(value, &mut code);
+    codec::pack(value, known, &mut code);
     // The code will be the only copy, so a bug of the packer must not get past here.
     let reads_back = |packed: Packed<'_>| *ValueRef::Packed(&packed).read() == *value;
     (code.len() < value.len() && Packed::checked(&code, &[]).is_some_and(reads_back))
@@ -105,9 +116,8 @@ fn code_of(value: &[u8]) -> Option<Vec<u8>> {
 }
 
 impl Value {
-    /// A shorter value is neither packed nor outlined, which would save too little beside the rest
-    /// of its record.
-    pub const MIN_PACKED_BYTES: usize = 1 << 10;
+    /// A shorter value is not packed, which would save too little beside the rest of its record.
+    pub const MIN_PACKED_BYTES: usize = 1 << 7;
 
     fn new(length: usize, form: Form) -> Self {
         Self {
@@ -117,22 +127,13 @@ impl Value {
         }
     }
 
-    /// Takes a code that came from elsewhere, if it can be unpacked. One that needs its base is packed
-    /// anew, since its length tells of that base's text.
-    fn from_code(base: &Base, code: &[u8], outline: &[u8]) -> Option<Self> {
-        let length = base.check(code).filter(|&it| it <= MAX_PACKED_BYTES)?;
-        if base.text().is_empty() {
-            return Some(Self::new(length, Form::of_code(code, outline)));
-        }
-        Some(Self::new(
-            length,
-            Form::repacked(base, code, length, outline),
-        ))
-    }
-
-    /// Whether values of this length are packed.
-    pub fn is_packable(length: usize) -> bool {
-        (Self::MIN_PACKED_BYTES..=MAX_PACKED_BYTES).contains(&length)
+    /// Whether values of this length are packed, for a reader that knows these bases.
+    fn is_packable(length: usize, known: KnownBases) -> bool {
+        let least = match known {
+            KnownBases::NONE => MIN_PACKED_WITHOUT_BASE,
+            _ => Self::MIN_PACKED_BYTES,
+        };
+        (least..=MAX_PACKED_BYTES).contains(&length)
     }
 
     /// Its length when unpacked.
@@ -186,23 +187,22 @@ impl Value {
         plain.unwrap_or_else(|| Bytes::copy_from_slice(&self.read()))
     }
 
+    /// Whether [`Value::pack`] has yet to try it. So it is with a code of 0.7.0, which has no base.
+    pub fn awaits_packing(&self) -> bool {
+        let awaits = |form: &Form| match form.packed(self.length) {
+            Some(packed) => KnownBases::NONE.includes(packed.base()),
+            None => matches!(form, Form::Fresh(_)),
+        };
+        Self::is_packable(self.length, KnownBases::ALL) && awaits(&self.form.read())
+    }
+
     /// Packs it, unless it is short, has been tried before, or would not shrink. One that is being
     /// read is left as it is.
     pub fn pack(&self) {
-        if !Self::is_packable(self.length) {
-            return;
+        if self.awaits_packing() {
+            let settled = self.form.read().packed_anew(self.length, KnownBases::ALL);
+            self.try_set(settled);
         }
-        let settled = match &*self.form.read() {
-            Form::Fresh(held) => {
-                let (bytes, outline) = held.split_at(self.length);
-                match code_of(bytes) {
-                    Some(code) => Form::of_code(&code, outline),
-                    None => Form::Plain(held.clone()),
-                }
-            }
-            Form::Plain(_) | Form::Packed { .. } | Form::Inherited(..) => return,
-        };
-        self.try_set(settled);
     }
 
     /// Replaces its outline. One that is being read is left as it is.
@@ -279,12 +279,32 @@ impl Form {
         }
     }
 
-    fn repacked(base: &Base, code: &[u8], length: usize, outline: &[u8]) -> Self {
-        let mut bytes = Vec::new();
-        base.unpack(code, length, &mut bytes);
-        match code_of(&bytes) {
+    /// The form that a reader gets who knows these bases. No other value has a bearing on it.
+    fn for_reader(&self, length: usize, known: KnownBases) -> Cow<'_, Self> {
+        let is_readable = match self.packed(length) {
+            // The first test saves a wait for the code's memory.
+            Some(packed) => known == KnownBases::ALL || known.includes(packed.base()),
+            None => !matches!(self, Self::Inherited(..)),
+        };
+        match is_readable {
+            true => Cow::Borrowed(self),
+            false => Cow::Owned(self.packed_anew(length, known)),
+        }
+    }
+
+    fn packed_anew(&self, length: usize, known: KnownBases) -> Self {
+        let outline = self.outline(length);
+        let held = self.plain().cloned().unwrap_or_else(|| {
+            let mut bytes = Vec::new();
+            self.append_to(length, &mut bytes);
+            bytes.extend_from_slice(outline);
+            bytes.into()
+        });
+        match code_of(&held[..length], known) {
             Some(code) => Self::of_code(&code, outline),
-            None => Self::Plain([&bytes[..], outline].concat().into()),
+            None if known == KnownBases::ALL => Self::Plain(held),
+            // Whoever has more bases may yet pack it.
+            None => Self::Fresh(held),
         }
     }
 
@@ -341,15 +361,28 @@ impl<'a> ValueRef<'a> {
         }
     }
 
-    /// Shows it to `show` as it is held, if it is packed.
+    /// Shows it to `show` as it is held, if it is packed. That is not for sending.
     pub fn if_packed<T>(self, show: impl FnOnce(Packed<'_>) -> T) -> Option<T> {
+        self.if_packed_for(KnownBases::ALL, show)
+    }
+
+    /// The same for a reader that knows these bases. A code that names another is made anew.
+    pub fn if_packed_for<T>(
+        self,
+        known: KnownBases,
+        show: impl FnOnce(Packed<'_>) -> T,
+    ) -> Option<T> {
         match self {
             Self::Slice(_) => None,
-            Self::Packed(packed) => Some(show(*packed)),
+            Self::Packed(packed) if known.includes(packed.base()) => Some(show(*packed)),
+            Self::Packed(packed) => Form::of_code(packed.code, packed.outline)
+                .packed_anew(packed.length, known)
+                .packed(packed.length)
+                .map(show),
             Self::Value(value) => value
                 .form
                 .read()
-                .own(value.length)
+                .for_reader(value.length, known)
                 .packed(value.length)
                 .map(show),
         }

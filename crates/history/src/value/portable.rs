@@ -5,42 +5,43 @@
 //! kind u8 | outline length u32 | outline | base id u64 | code
 //! ```
 //!
-//! An empty value has no bytes at all. Only 0.6.0 named any base but the empty one.
+//! An empty value has no bytes at all. The id is that of the empty base, except in what 0.6.0 packed. A
+//! fixed base is named by the code itself.
 
 use bytes::{Buf, BufMut, Bytes};
 
-use super::{Form, Value, code_of};
-use crate::{Base, BaseId};
+use super::{Form, Packed, Value, code_of};
+use crate::{Base, BaseId, KnownBases};
 
 /// The kinds, which are those of [`Form`].
 const FRESH: u8 = 0;
 const PLAIN: u8 = 1;
 const PACKED: u8 = 2;
 
-/// The portable form of a new value.
-pub fn make(value: &[u8], outline: &[u8]) -> Vec<u8> {
+/// The portable form of a new value, for readers that know these bases.
+pub fn make(value: &[u8], outline: &[u8], known: KnownBases) -> Vec<u8> {
     if value.is_empty() {
         return Vec::new();
     }
     let mut out = Vec::with_capacity(16 + outline.len() + value.len());
-    let is_packable = Value::is_packable(value.len());
-    if is_packable && let Some(code) = code_of(value) {
+    if let Some(code) = code_of(value, known) {
         begin(&mut out, PACKED, outline);
         put_code(&mut out, Base::empty(), &code);
     } else {
-        begin(&mut out, if is_packable { PLAIN } else { FRESH }, outline);
+        let is_settled = known == KnownBases::ALL && Value::is_packable(value.len(), known);
+        begin(&mut out, if is_settled { PLAIN } else { FRESH }, outline);
         out.extend_from_slice(value);
     }
     out
 }
 
-/// Appends the portable form of `value`.
-pub fn write(value: &Value, out: &mut Vec<u8>) {
+/// Appends the portable form of `value`, for a reader that knows these bases.
+pub fn write(value: &Value, known: KnownBases, out: &mut Vec<u8>) {
     if value.is_empty() {
         return;
     }
     let (form, length) = (value.form.read(), value.length);
-    let form = form.own(length);
+    let form = form.for_reader(length, known);
     let kind = match *form {
         Form::Fresh(_) => FRESH,
         Form::Plain(_) => PLAIN,
@@ -54,17 +55,17 @@ pub fn write(value: &Value, out: &mut Vec<u8>) {
 }
 
 /// The same for a member's own history, which keeps the codes of 0.6.0. Returns the base that it has named.
-pub fn write_inherited(value: &Value, out: &mut Vec<u8>) -> Option<Base> {
+pub fn write_inherited(value: &Value, known: KnownBases, out: &mut Vec<u8>) -> Option<Base> {
     if let Form::Inherited(held, outline) = &*value.form.read() {
         begin(out, PACKED, outline);
         put_code(out, &held.base, &held.code);
         return Some(held.base.clone());
     }
-    write(value, out);
+    write(value, known, out);
     None
 }
 
-/// Copies a value out of its portable form. `None` if that is malformed, or names a base.
+/// Copies a value out of its portable form. `None` if that is malformed, or names a base of 0.6.0.
 pub fn read(bytes: &[u8]) -> Option<Value> {
     read_inherited(bytes, |_| None)
 }
@@ -84,7 +85,10 @@ pub fn read_inherited<'a>(
         FRESH => Some(Value::new(bytes.len(), Form::Fresh(joined()))),
         PLAIN => Some(Value::new(bytes.len(), Form::Plain(joined()))),
         PACKED => match bytes.try_get_u64_le().ok()? {
-            id if id == Base::empty().id() => Value::from_code(Base::empty(), bytes, outline),
+            id if id == Base::empty().id() => {
+                let length = Packed::checked(bytes, outline)?.length;
+                Some(Value::new(length, Form::of_code(bytes, outline)))
+            }
             id => Value::inheriting(find(id)?, bytes, outline),
         },
         _ => None,

@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesOrdered;
-use tidemark_history::{Key, KeyRange, Revision};
+use tidemark_history::{Key, KeyRange, KnownBases, Revision};
 use tidemark_proto::etcdserverpb::RangeRequest;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::tidemark::v1::{Block, ChangesRequest};
@@ -415,6 +415,7 @@ impl Segment {
             range_end,
             after: self.after.0,
             through: self.through.0,
+            known_bases: KnownBases::ALL.into(),
         };
         match source
             .call(|mut client| async move { client.changes(request).await })

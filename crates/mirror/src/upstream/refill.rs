@@ -14,7 +14,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidemark_history::{KeyRange, Revision};
+use tidemark_history::{KeyRange, KnownBases, Revision};
 use tidemark_kube::Catalog;
 use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
@@ -239,6 +239,7 @@ async fn read(source: &mut Source, part: &mut Part, page_keys: &mut usize) -> an
         range_end,
         min_revision: start.revision.0,
         mixes_revisions: true,
+        known_bases: KnownBases::ALL.into(),
     };
     let scan = source.call(|mut client| async move { client.scan(request).await });
     if let Some(mut blocks) = scan.await? {

@@ -8,7 +8,7 @@ use futures::channel::mpsc;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
 use tidemark_history::portable;
-use tidemark_history::{KeyRange, Revision};
+use tidemark_history::{KeyRange, KnownBases, Revision};
 use tidemark_kv::block::Malformed;
 use tidemark_proto::etcdserverpb::watch_client::WatchClient;
 use tidemark_proto::etcdserverpb::watch_request::RequestUnion;
@@ -127,6 +127,7 @@ impl WatchOptions {
             prev_kv: self.with_previous,
             fragment: max_bytes.is_none(),
             takes_portable_values,
+            known_bases: KnownBases::ALL.into(),
             ..WatchCreateRequest::default()
         };
         let (mut requests, outgoing) = mpsc::channel(2);

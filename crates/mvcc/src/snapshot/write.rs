@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
-use tidemark_history::{BaseId, LastChanges, Record, Tree, ValueRef, portable};
+use tidemark_history::{BaseId, KnownBases, LastChanges, Record, Tree, ValueRef, portable};
 use tidemark_kv::block::{self, Entry};
 use tidemark_kv::replaced::NoteWriter;
 
@@ -21,7 +21,12 @@ enum Extent {
 impl State {
     /// The whole state, history included. All the work is done while iterating.
     pub fn chunks(self) -> impl Iterator<Item = Bytes> + Send {
-        self.chunks_of(Extent::WithHistory, PACKED_FORMAT)
+        self.chunks_for(KnownBases::ALL)
+    }
+
+    /// The same for a reader that knows these bases.
+    pub fn chunks_for(self, known: KnownBases) -> impl Iterator<Item = Bytes> + Send {
+        self.chunks_of(Extent::WithHistory, Some(known))
     }
 
     /// The live keys and the leases, without history. A store that starts from them takes writes.
@@ -30,7 +35,7 @@ impl State {
     pub fn chunks_of_head(mut self) -> impl Iterator<Item = Bytes> + Send {
         self.is_read_only = false;
         (self.bases, self.timelines, self.timeline_term) = Default::default();
-        self.chunks_of(Extent::Head, PLAIN_FORMAT)
+        self.chunks_of(Extent::Head, None)
     }
 
     /// The size of what a chunk other than the first holds.
@@ -38,7 +43,11 @@ impl State {
         chunk.get_u32_le() as usize
     }
 
-    fn chunks_of(self, extent: Extent, format: u8) -> impl Iterator<Item = Bytes> + Send {
+    fn chunks_of(
+        self,
+        extent: Extent,
+        packed_for: Option<KnownBases>,
+    ) -> impl Iterator<Item = Bytes> + Send {
         iter::once_with(move || {
             let Self {
                 view,
@@ -76,6 +85,7 @@ impl State {
                     replaces: None,
                 })),
             };
+            let format = packed_for.map_or(PLAIN_FORMAT, |_| PACKED_FORMAT);
             let header = [vec![format], header.encode_to_vec()].concat();
             let mut blocks = Blocks {
                 leases: leases.all().clone(),
@@ -83,7 +93,7 @@ impl State {
                 leases_written: 0,
                 records_written: 0,
                 events: events.map(|event| event.record.clone()).collect(),
-                is_packed: format == PACKED_FORMAT,
+                packed_for,
                 written_bases: BTreeSet::new(),
                 raw: Vec::new(),
             };
@@ -101,7 +111,8 @@ struct Blocks {
     records: Tree<Arc<Record>>,
     records_written: usize,
     events: VecDeque<Arc<Record>>,
-    is_packed: bool,
+    /// The bases that the reader knows, or `None` in the plain format.
+    packed_for: Option<KnownBases>,
     written_bases: BTreeSet<BaseId>,
     raw: Vec<u8>,
 }
@@ -114,16 +125,16 @@ impl Blocks {
         let mut has_room = true;
         let mut bases = Vec::new();
         let mut add = |entry: Entry<'_>, is_event: bool| {
-            match entry.value {
+            match (entry.value, self.packed_for) {
                 // Only events name bases, so that their texts go when the history of 0.6.0 does.
-                ValueRef::Value(value) if self.is_packed && is_event => {
+                (ValueRef::Value(value), Some(known)) if is_event => {
                     entry.encode_with(raw, |raw| {
-                        let base = portable::write_inherited(value, raw);
+                        let base = portable::write_inherited(value, known, raw);
                         bases.extend(base.filter(|it| self.written_bases.insert(it.id())));
                     })
                 }
-                ValueRef::Value(value) if self.is_packed => entry.encode_with(raw, |raw| {
-                    portable::write(value, raw);
+                (ValueRef::Value(value), Some(known)) => entry.encode_with(raw, |raw| {
+                    portable::write(value, known, raw);
                 }),
                 _ => entry.encode(raw),
             }
@@ -149,7 +160,7 @@ impl Blocks {
         let length = raw.len() as u32;
         (length > 0).then(|| {
             let mut chunk = length.to_le_bytes().to_vec();
-            if self.is_packed {
+            if self.packed_for.is_some() {
                 chunk.put_u32_le(bases.len() as u32);
                 for base in bases {
                     chunk.put_u32_le(base.text().len() as u32);

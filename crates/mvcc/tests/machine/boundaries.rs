@@ -143,8 +143,8 @@ fn any_transaction_that_a_server_can_decode_is_readable_from_the_log() {
 
 #[test]
 fn a_command_from_a_newer_version_is_refused() {
-    // If kind 14 has become readable, the version of the log's files must rise with it.
-    for command in [&[2, 1][..], &[1, 14], &[1, 200], &[1], &[]] {
+    // If kind 15 has become readable, the version of the log's files must rise with it.
+    for command in [&[2, 1][..], &[1, 15], &[1, 200], &[1], &[]] {
         assert!(Command::decode(Bytes::from_static(command)).is_err());
     }
 }

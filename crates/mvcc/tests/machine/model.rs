@@ -98,6 +98,7 @@ impl Model {
             | Command::ProtectedRevoke(_)
             | Command::ReadOnly(_)
             | Command::PackedTxn(_)
+            | Command::FixedBaseTxn(_)
             | Command::Rebase(_) => {
                 unreachable!("tested apart")
             }

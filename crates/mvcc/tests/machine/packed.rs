@@ -3,7 +3,7 @@
 use bytes::{BufMut, Bytes};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_history::{Base, HistoryId, Revision, ValueRef, portable};
+use tidemark_history::{Base, HistoryId, KnownBases, Revision, ValueRef, portable};
 use tidemark_kv::{Error, block};
 use tidemark_mvcc::{Command, Machine, Rebase, State};
 use tidemark_proto::etcdserverpb as pb;
@@ -264,12 +264,33 @@ fn the_history_of_an_earlier_release_stays_small_and_takes_its_base_with_it() {
     assert!(blocks.map(|it| State::unpacked_bytes(&it)).sum::<usize>() < 100 * 200);
     let past = machine.state().view.snapshot_at(Revision(50)).unwrap();
     let (value, mut sent) = (&past.records().get(0).unwrap().value, Vec::new());
-    portable::write(value, &mut sent);
-    assert_eq!(sent, portable::make(&noise(1)[..1500], OUTLINE));
+    portable::write(value, KnownBases::ALL, &mut sent);
+    assert_eq!(
+        sent,
+        portable::make(&noise(1)[..1500], OUTLINE, KnownBases::ALL)
+    );
 
     apply(&mut machine, Command::Txn(txn([put("b", Vec::new())]))).unwrap();
     apply(&mut machine, Command::Compact(Revision(102))).unwrap();
     apply(&mut machine, Command::Trim(Revision(102))).unwrap();
     let (all, base) = (Vec::from_iter(machine.state().chunks()).concat(), noise(1));
     assert!(!all.windows(16).any(|it| it == &base[1600..1616]));
+}
+
+#[test]
+fn a_snapshot_names_a_fixed_base_only_for_a_reader_that_knows_it() {
+    let write = |seed| {
+        let value = portable::make(&text(seed), OUTLINE, KnownBases::ALL);
+        Command::FixedBaseTxn(txn([put("a", value)]))
+    };
+    let machine = after([write(1), write(2)]);
+    for known in [KnownBases::NONE, KnownBases::ALL] {
+        let copy = restored(machine.state().chunks_for(known));
+        assert_eq!(assert_packed(&copy, "a", 2), OUTLINE);
+        let view = copy.state().view;
+        for event in view.events(view.floor, view.revision()) {
+            let has_no_base = event.record.value.awaits_packing();
+            assert_eq!(has_no_base, known == KnownBases::NONE);
+        }
+    }
 }

@@ -8,7 +8,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_history::{Revision, Value, View};
+use tidemark_history::{Revision, View};
 use tidemark_kube::{Collection, Defect, Verdict, judge, judge_and_outline, judge_overwrite};
 use tidemark_kv::{Error, StepResult, TxnOutcome, query};
 use tidemark_mvcc::{Command, Vouched};
@@ -17,7 +17,7 @@ use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{Compare, PutRequest, RangeRequest, RequestOp, TxnRequest};
 
 use super::collections::Prefixes;
-use super::outlines::is_worth_keeping;
+use super::outlines::{MIN_OUTLINED_BYTES, is_worth_keeping};
 
 /// A conditional transaction nests one deeper than its client's, and no member could decode a
 /// command that nests 50 deep.
@@ -188,7 +188,7 @@ impl Check<'_> {
             None if put.ignore_value => return Ok(None),
             None => &put.value[..],
         };
-        let verdict = if put.value.len() < Value::MIN_PACKED_BYTES {
+        let verdict = if put.value.len() < MIN_OUTLINED_BYTES {
             judge(collection, key, value)
         } else {
             let (verdict, outline) = judge_and_outline(collection, key, value);

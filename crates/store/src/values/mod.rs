@@ -23,6 +23,7 @@ use tonic::Status;
 use self::collections::Collections;
 use self::decision::{Damage, Decision, Fate, Outlines, decide};
 pub(crate) use self::outlines::keep_outlined;
+pub(crate) use self::packing::known_bases;
 use crate::member::Member;
 
 /// For so long a conditional transaction is tried again while other writes to its keys come first.
@@ -121,7 +122,8 @@ async fn run_packed(
     request: TxnRequest,
     outlines: Outlines,
 ) -> Result<TxnOutcome, Status> {
-    Ok(run(member, patience, packing::pack(request, outlines)).await??)
+    let known = known_bases(member.status.borrow().required_version);
+    Ok(run(member, patience, packing::pack(request, outlines, known)).await??)
 }
 
 /// The errors are those of [`Member::propose`].

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_history::{KeyRange, Value, ValueRef};
+use tidemark_history::{KeyRange, ValueRef};
 use tidemark_kube::{Collection, outline};
 
 use crate::member::Member;
@@ -15,6 +15,9 @@ use crate::member::Member;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// At most about 5 ms of decoding, for which a view is held.
 const BYTES_PER_STEP: usize = 4 << 20;
+
+/// A shorter value is decoded quickly, and an outline would add too much to it.
+pub(super) const MIN_OUTLINED_BYTES: usize = 1 << 10;
 
 /// An object that consists mostly of labels would nearly be held twice.
 pub(super) fn is_worth_keeping(outline: &[u8], value: &[u8]) -> bool {
@@ -59,7 +62,7 @@ fn outline_some(member: &Member, collection: &Collection, keys: &KeyRange) -> Op
             return Some(Bytes::copy_from_slice(&record.key));
         }
         bytes += record.bytes();
-        if record.value.len() >= Value::MIN_PACKED_BYTES
+        if record.value.len() >= MIN_OUTLINED_BYTES
             && !ValueRef::Value(&record.value).with_outline(|it| collection.has_made(it))
         {
             let value = record.value.to_bytes();

@@ -74,7 +74,7 @@ impl StateMachine for Ledger {
         self.draft.history = history;
     }
 
-    fn freeze(&mut self) -> Chunks {
+    fn freeze(&mut self, _: u32) -> Chunks {
         Box::new(chunks(self.draft.values.clone()).map(Into::into))
     }
 

@@ -145,6 +145,7 @@ async fn split_and_scan_copy_a_range_exactly() {
                 range_end: part[1].clone(),
                 min_revision,
                 mixes_revisions: round % 4 > 1,
+                known_bases: u32::MAX,
             };
             let mut blocks = refill.scan(request).await.unwrap().into_inner();
             while let Some(block) = blocks.message().await.unwrap() {
@@ -181,6 +182,7 @@ async fn caches_that_start_together_get_one_copy_whatever_is_written_meanwhile()
             range_end: prefix_end(PREFIX),
             min_revision,
             mixes_revisions,
+            known_bases: u32::MAX,
         };
         let blocks = refill().scan(request).await.unwrap().into_inner();
         blocks.try_collect::<Vec<_>>().await.unwrap()
