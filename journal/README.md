@@ -76,6 +76,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [shown-versions](shown-versions.md) | Serving only the versions that kube-apiserver has shown |
 | [local-rules](local-rules.md) | When the cache applies Node and RBAC itself |
 | [new-defaults](new-defaults.md) | When informers must list again after kube-apiserver restarts |
+| [upgrade-exemptions](upgrade-exemptions.md) | Sparing the kinds that an upgrade of kube-apiserver leaves as they were |
 | [floors](floors.md) | One bound for every watch of a resource, forwarded or not |
 | [passing-on](passing-on.md) | kube-apiserver's rights, and passing requests on to it |
 | [restart-in-front-of-kubernetes](restart-in-front-of-kubernetes.md) | Resuming a fleet without fetches, token reviews or lists |

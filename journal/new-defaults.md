@@ -2,6 +2,7 @@
 
 **Result.** A resume gets 410 only if kube-apiserver's release, its emulated release or its feature gates have changed since that revision.
 A set in the store remembers them, and an upgrade costs one list, at its end. Gets of a kind with a conversion webhook are passed on.
+Since 0.8.0, the kinds whose objects have not changed are [exempt](upgrade-exemptions.md) from that list.
 
 **Problem.** kube-apiserver applies defaults as it reads, so a restart with another gate changes objects at the same revision. Its own watchers get 410 after
 every restart, and so see the new form. Ours resumed, and kept the old form for good: a stateful set never gained `maxUnavailable`.

@@ -191,11 +191,18 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
             None => std::future::pending().await,
         }
     };
+    let serving = async {
+        try_join(serve(listener, routes, shutdown.clone()), serve_etcd).await?;
+        if let Some(gateway) = &gateway {
+            gateway.leave_defaults().await;
+        }
+        Ok(())
+    };
     let outcome = tokio::select! {
         biased;
         untrusted = upkeep => Err(untrusted),
         ((), never) = join(stopping, following) => match never {},
-        served = try_join(serve(listener, routes, shutdown.clone()), serve_etcd) => served.map(drop),
+        served = serving => served,
     };
     oversight.finish().await;
     outcome

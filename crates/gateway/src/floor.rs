@@ -4,6 +4,7 @@
 //! have the same. One rule holds for watches from memory and for forwarded ones: none resumes from below
 //! the floor, and an open one ends before it takes its client past a new floor. See journal/floors.md.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -98,10 +99,21 @@ pub fn first_floor_in(state: &dyn State) -> i64 {
 }
 
 /// What [`Recording::Since`](crate::Recording::Since) would say, for a kind that is not being followed.
-fn defaults_since(state: &dyn State) -> Option<i64> {
+pub fn defaults_since(state: &dyn State) -> Option<i64> {
+    let (record, written_at) = record_of_defaults(state)?;
+    Some(record["since"].as_i64()?.min(written_at))
+}
+
+/// The names in the record of defaults.
+pub fn defaults_in(state: &dyn State) -> BTreeSet<String> {
+    let names = record_of_defaults(state).map(|(mut record, _)| record["defaults"].take());
+    serde_json::from_value(names.unwrap_or_default()).unwrap_or_default()
+}
+
+fn record_of_defaults(state: &dyn State) -> Option<(Value, i64)> {
     let key = format!("{OWN_NAME}defaults");
-    let record: Value = serde_json::from_slice(&state.value(&key)?).ok()?;
-    Some(record["since"].as_i64()?.min(state.revision_of(&key)?))
+    let record = serde_json::from_slice(&state.value(&key)?).ok()?;
+    Some((record, state.revision_of(&key)?))
 }
 
 /// Waits for a state that holds every write which was acknowledged before this call.
@@ -134,7 +146,7 @@ pub async fn write_own_key(
     key: &str,
     value_for: impl Fn(&dyn State) -> Option<Vec<u8>>,
 ) -> Result<Box<dyn State>, String> {
-    let mut has_written = false;
+    let (mut has_written, mut tried_at) = (false, None);
     loop {
         let state = fresh_state(memory).await;
         let Some(value) = value_for(&*state).filter(|_| !has_written) else {
@@ -142,10 +154,11 @@ pub async fn write_own_key(
         };
         let written_at = state.revision_of(key).unwrap_or(0);
         drop(state);
-        has_written = memory.put_own_key(key, written_at, value).await?;
-        if !has_written {
+        // A write that only lost to another cache's is tried again at once.
+        if tried_at.replace(written_at) == Some(written_at) {
             sleep(RETRY_PAUSE).await;
         }
+        has_written = memory.put_own_key(key, written_at, value).await?;
     }
 }
 

@@ -14,6 +14,7 @@ use tidemark_replica::Validity;
 use tokio::sync::watch;
 
 use crate::apiservers::JSON;
+use crate::exemption::ShownForms;
 use crate::kinds::{self, PROTOBUF};
 use crate::reflection::Reflection;
 use crate::rights;
@@ -185,6 +186,15 @@ pub trait Memory: Send + Sync + 'static {
     /// Has the store record that this cache serves objects with the defaults `name`, and tells the
     /// other caches that it still does for as long as the result is kept.
     fn hold_defaults(&self, name: &str) -> watch::Receiver<Recording>;
+
+    /// Lets go of all defaults at once, since the cache is stopping.
+    async fn release_defaults(&self) {}
+
+    /// The name of the defaults that a kind is shown with, and the digest of its latest state. There is
+    /// none without a state, or if processes with the same defaults may show the kind otherwise.
+    async fn shown_forms(&self, _kind: &KindName) -> Option<(String, ShownForms)> {
+        None
+    }
 
     /// Writes one of the cache's own keys, below the root, if its last write is still that at `written_at`.
     /// Returns whether it is known to have done so, or why the store takes no such write.

@@ -166,6 +166,9 @@ pub struct Defaults {
     pub name: String,
     /// See [`Recording::Since`].
     pub since: i64,
+    /// A resume from below `since` may hold the forms of a removed build. Those that were written up to
+    /// this revision look the same with these defaults. It counts only if the history reaches below `since`.
+    pub compared_through: i64,
 }
 
 /// Whether the store's record has some defaults.

@@ -130,7 +130,12 @@ impl Definition {
 
     /// Whether some release writes the same object otherwise in JSON than the schema's does.
     pub fn differs_by_release(&self) -> bool {
-        !former_nulls::of(self.resource(), 0).is_empty()
+        !self.former_nulls_in(0).is_empty()
+    }
+
+    /// The members that release 1.`minor` writes as `null`, where the schema's leaves them out.
+    pub fn former_nulls_in(&self, minor: u32) -> &'static [&'static str] {
+        former_nulls::of(self.resource(), minor)
     }
 
     pub(crate) fn resource(&self) -> (&str, &str) {

@@ -11,7 +11,7 @@ use http::header::ACCEPT;
 use http::request::Parts;
 use tidemark_gateway::{
     Ending, HistoryEnded, Kind, KindFailing, KindName, Memory, OwnToken, Position, Recording,
-    State, Supply, early_prefixes, is_long_running,
+    ShownForms, State, Supply, early_prefixes, is_long_running,
 };
 use tidemark_history::{HistoryId, KeyRange, Revision, Topic};
 use tidemark_kube::{
@@ -344,6 +344,14 @@ impl Memory for GatewayMemory {
 
     fn hold_defaults(&self, name: &str) -> watch::Receiver<Recording> {
         self.defaults.hold(name)
+    }
+
+    async fn release_defaults(&self) {
+        self.defaults.release_all().await;
+    }
+
+    async fn shown_forms(&self, kind: &KindName) -> Option<(String, ShownForms)> {
+        self.cache.shown_kinds.get(kind)?.forms().await
     }
 
     async fn put_own_key(

@@ -25,6 +25,15 @@ pub async fn put_if_written_at<const N: usize>(
     keys: [(Bytes, Revision); N],
     put: PutRequest,
 ) -> tonic::Result<bool> {
+    put_all_if_written_at(mirror, keys, vec![put]).await
+}
+
+/// The same for several writes, which then have one revision.
+pub async fn put_all_if_written_at<const N: usize>(
+    mirror: &Mirror,
+    keys: [(Bytes, Revision); N],
+    puts: Vec<PutRequest>,
+) -> tonic::Result<bool> {
     let compare = keys.map(|(key, revision)| Compare {
         key,
         target: CompareTarget::Mod.into(),
@@ -32,10 +41,10 @@ pub async fn put_if_written_at<const N: usize>(
         target_union: Some(TargetUnion::ModRevision(revision.0)),
         ..Compare::default()
     });
-    let request = Some(RequestPut(put));
+    let requests = puts.into_iter().map(|put| Some(RequestPut(put)));
     let write = TxnRequest {
         compare: compare.into(),
-        success: vec![RequestOp { request }],
+        success: requests.map(|request| RequestOp { request }).collect(),
         failure: Vec::new(),
     };
     Ok(mirror.txn(write).await?.succeeded)

@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
 use axum::response::IntoResponse;
+use futures::future::join_all;
 use http::header::X_CONTENT_TYPE_OPTIONS;
 use http::request::Parts;
 use http::{Request, Response};
@@ -25,6 +26,7 @@ use crate::apiservers::{ApiServers, ClientAuthorities, Reach, ServerReport, Spre
 use crate::attributes::{Attributes, Verb, option};
 use crate::audit::AuditLog;
 use crate::caller::Credential;
+use crate::exemption::note_shown_forms;
 use crate::fallback::Fallback;
 use crate::flow_control::FlowControl;
 use crate::form;
@@ -43,6 +45,8 @@ use crate::{Memory, Options};
 
 /// The status is needed most when kube-apiserver does not answer.
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
+/// A cache that cannot reach the store must still stop soon.
+const LAST_NOTES_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A cache's front towards Kubernetes' clients.
 pub struct Gateway {
@@ -306,6 +310,18 @@ impl Gateway {
     fn complete(&self, visit: &Visit<'_>, response: Response<Body>) -> Response<Body> {
         let transport_security = self.servers.transport_security();
         form::complete(visit.request, visit.verb(), transport_security, response)
+    }
+
+    /// Call once the cache serves nobody any more. It notes how each kind was shown, in case
+    /// kube-apiserver is upgraded while the cache is away.
+    pub async fn leave_defaults(&self) {
+        let kinds = self.routes.report().into_iter();
+        let kinds = Vec::from_iter(kinds.map(|it| (it.resource, it.version)));
+        let leaving = async {
+            join_all(kinds.iter().map(|it| note_shown_forms(&*self.memory, it))).await;
+            self.memory.release_defaults().await;
+        };
+        _ = tokio::time::timeout(LAST_NOTES_PATIENCE, leaving).await;
     }
 
     /// Waits for the audit log to be written, before the process ends.

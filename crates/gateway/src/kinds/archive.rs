@@ -1,7 +1,7 @@
 //! Asks kube-apiserver for the versions that a kind's own watch and list do not bring.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -13,6 +13,7 @@ use hyper::body::Incoming;
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use tokio::time::timeout;
 
+use super::Shared;
 use super::wire::{Event, Page, Wire};
 use crate::Kind;
 use crate::apiservers::{ApiServers, Connection, JSON, Pinned, Query};
@@ -26,9 +27,11 @@ const REPLAY_SECONDS: u64 = 3;
 pub struct KindArchive {
     pub kind: Kind,
     pub servers: Arc<ApiServers>,
-    /// The process that shows the kind, whose end is noticed. While there is none any will do,
-    /// since a list will replace whatever that shows.
+    /// The process that shows the kind, whose end is noticed. While there is none, any with the same
+    /// `defaults` will do.
     pub source: Arc<ArcSwapOption<Pinned>>,
+    /// The name of those that the kind's history shows, once it has begun.
+    pub(super) defaults: OnceLock<(Arc<Shared>, String)>,
     pub oldest_accepted: Arc<AtomicI64>,
 }
 
@@ -38,6 +41,7 @@ impl KindArchive {
             kind,
             servers,
             source: Arc::default(),
+            defaults: OnceLock::new(),
             oldest_accepted: Arc::default(),
         }
     }
@@ -48,7 +52,13 @@ impl KindArchive {
             return source.open_stream(query).await;
         }
         let server = self.servers.in_turn().next().expect("there is a server");
-        server.open_stream(query).await
+        let Some((shared, name)) = self.defaults.get() else {
+            return server.open_stream(query).await;
+        };
+        let other = Pinned::to(&self.servers, server).await?;
+        let is_alike = shared.defaults.of(&other).await? == *name;
+        ensure!(is_alike, "{} has other defaults", server.url);
+        other.open_stream(query).await
     }
 
     /// Opens a long stream at a process whose watch cache has reached `revision`.

@@ -3,36 +3,46 @@
 //!
 //! New defaults change objects with no new revision, so only a new list shows them to an informer.
 //! kube-apiserver makes sure of that by refusing every resume across its restart. A cache refuses
-//! only if this name has changed. journal/new-defaults.md has the other options.
+//! only if this name has changed, and the kind is not [exempt](crate::exemption). journal/new-defaults.md has the other options.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
-use futures::future::select_all;
+use futures::future::{join_all, select_all};
 use http::StatusCode;
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::sync::OnceCell;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::string;
 use crate::Defaults;
-use crate::apiservers::{Answer, JSON, Pinned, Query};
+use crate::apiservers::{Answer, ApiServers, JSON, Pinned, Query, Server};
 
 /// Older releases ignore the filter, and send some megabytes.
 const GATES_PATH: &str = "/metrics?name%5B%5D=kubernetes_feature_enabled";
 const GATE_PREFIX: &str = "kubernetes_feature_enabled{";
 const GATES_ATTEMPTS: u32 = 10;
 const GATES_INTERVAL: Duration = Duration::from_secs(1);
+/// A cache that has just started has better things to ask.
+const NAMING_DELAY: Duration = Duration::from_secs(5);
+const NAMING_INTERVAL: Duration = Duration::from_secs(1);
+const NAMING_TIMEOUT: Duration = Duration::from_secs(10);
 const REMEMBERED_PROCESSES: usize = 64;
 
 /// Asks each process once, however many kinds are followed there.
 #[derive(Default)]
-pub struct KnownDefaults(Mutex<VecDeque<(Pinned, Arc<OnceCell<String>>)>>);
+pub struct KnownDefaults {
+    /// The process that was met last comes first.
+    processes: Mutex<VecDeque<(Pinned, Arc<OnceCell<String>>)>>,
+    /// The name of the defaults that a kind has last left, and when.
+    pub last_left: Mutex<Option<(String, Instant)>>,
+}
 
 impl KnownDefaults {
     pub async fn of(&self, source: &Pinned) -> anyhow::Result<String> {
@@ -40,8 +50,31 @@ impl KnownDefaults {
         name.get_or_try_init(|| ask(source)).await.cloned()
     }
 
+    /// Those of the process that was met last at `server`, if it has named them.
+    pub fn last_known_at(&self, server: &Server) -> Option<String> {
+        let known = self.processes.lock();
+        let (_, name) = (known.iter()).find(|(it, _)| std::ptr::eq(it.server(), server))?;
+        name.get().cloned()
+    }
+
+    /// Asks each ready process ahead of need, so that a kind can choose among them, and can move with no wait.
+    pub async fn keep_naming(&self, servers: &Arc<ApiServers>) {
+        let keep_asking = async |server: &Server| {
+            sleep(NAMING_DELAY).await;
+            loop {
+                if server.is_ready.load(Relaxed)
+                    && let Ok(process) = Pinned::to(servers, server).await
+                {
+                    _ = timeout(NAMING_TIMEOUT, self.of(&process)).await;
+                }
+                sleep(NAMING_INTERVAL).await;
+            }
+        };
+        join_all(Vec::from_iter(servers.all().map(keep_asking))).await;
+    }
+
     fn entry(&self, source: &Pinned) -> Arc<OnceCell<String>> {
-        let mut known = self.0.lock();
+        let mut known = self.processes.lock();
         if let Some((_, name)) = known
             .iter()
             .find(|(other, _)| other.is_same_process(source))
@@ -95,6 +128,16 @@ fn name(version: &Value, metrics: &str) -> String {
     let [release, major, minor] =
         ["gitVersion", "emulationMajor", "emulationMinor"].map(|part| string(&version[part]));
     format!("{release} as {major}.{minor} with gates {gates}")
+}
+
+/// The `gitVersion` in a name of defaults.
+pub fn release_in(name: &str) -> &str {
+    name.split_once(" as ").map_or(name, |(release, _)| release)
+}
+
+/// The 34 of v1.34.3.
+pub fn minor_in(name: &str) -> Option<u32> {
+    release_in(name).split('.').nth(1)?.parse().ok()
 }
 
 fn name_of_gates(gates: &str) -> String {

@@ -20,6 +20,7 @@ mod routes;
 mod schema;
 mod sharding;
 mod supplier;
+mod upgrade;
 mod wire;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -133,7 +134,8 @@ pub async fn follow(
     let shared = surveyor.shared.clone();
     let noting = async {
         if shared.api_only.is_none() {
-            first_floor::note_at_start(&shared).await;
+            let naming = shared.defaults.keep_naming(&shared.servers);
+            tokio::join!(first_floor::note_at_start(&shared), naming);
         }
     };
     tokio::join!(run_apart(surveyor.run()), noting);

@@ -11,7 +11,6 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use arc_swap::ArcSwapOption;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -27,6 +26,7 @@ use super::listing::list;
 use super::location::{Failure, confirm_override, locate, shares_prefix};
 use super::reason::Reason;
 use super::schema::Shape;
+use super::upgrade;
 use super::wire::{Event, Wire};
 use super::{LongPast, Shared};
 use crate::apiservers::{Pinned, Query, Server};
@@ -100,7 +100,7 @@ impl Since {
 struct Run<'a> {
     supplier: &'a Supplier,
     showings: mpsc::Sender<Showing>,
-    source: Arc<ArcSwapOption<Pinned>>,
+    archive: Arc<KindArchive>,
     located: Notify,
     /// The revision of the latest change that a watch has shown, or the greatest number if none has.
     last_watched: AtomicI64,
@@ -170,7 +170,7 @@ impl Supplier {
             let run = Run {
                 supplier: self,
                 showings: sender,
-                source: archive.source.clone(),
+                archive: archive.clone(),
                 located: Notify::new(),
                 last_watched: i64::MAX.into(),
                 is_prefix_right: CancellationToken::new(),
@@ -265,7 +265,7 @@ impl Run<'_> {
         let (mut refused_since, mut is_reported) = (None, false);
         loop {
             let (mut loss, mut is_unproven, mut is_elsewhere) = (Loss::Unanswered, false, false);
-            for server in Vec::from_iter(shared.servers.in_turn()) {
+            for server in upgrade::servers_in_order(shared, self.held_defaults()).await {
                 if is_elsewhere && !server.is_ready.load(Relaxed) {
                     break;
                 }
@@ -402,7 +402,7 @@ impl Run<'_> {
         checked??;
         let is_large = conduct.is_large;
         shared.routes.note_location(kind, revision, conduct);
-        self.source.store(Some(Arc::new(source.clone())));
+        self.archive.source.store(Some(Arc::new(source.clone())));
         self.show(Showing::Located(revision)).await;
         self.located.notify_one();
         let opened = Notify::new();
@@ -432,7 +432,7 @@ impl Run<'_> {
             () = stays_unready(&source) => Ok(()),
             () = source.has_left_its_address() => Ok(()),
         };
-        self.source.store(None);
+        self.archive.source.store(None);
         outcome
     }
 
@@ -473,16 +473,24 @@ impl Run<'_> {
     /// resume in the next run, and list again only when no cache has the earlier defaults any more.
     async fn check_same_defaults(&self, source: &Pinned) -> Result<(), Failure> {
         let Supplier {
-            shared, defaults, ..
+            shared,
+            kind,
+            defaults,
+            ..
         } = self.supplier;
-        let Some(held) = defaults.lock().as_ref().map(|(name, _)| name.clone()) else {
+        let Some(held) = self.held_defaults() else {
             return Ok(());
         };
         if shared.defaults.of(source).await.map_err(Failure::Refused)? == held {
             return Ok(());
         }
+        upgrade::leave(shared, kind, held).await;
         defaults.lock().take();
         Err(self.begin_anew())
+    }
+
+    fn held_defaults(&self) -> Option<String> {
+        (self.supplier.defaults.lock().as_ref()).map(|(name, _)| name.clone())
     }
 
     /// Ends the kind's watches cleanly. The result ends the run.
@@ -515,13 +523,26 @@ impl Run<'_> {
                 return Err(Failure::Found(Reason::Unrecorded(why)));
             }
             if let Recording::Since(since) = current
-                && let Some(announcer) = self.defined_at.lock().take()
+                && self.defined_at.lock().is_some()
+                && !upgrade::is_removal_coming(shared, since).await
             {
                 let redefined = self.supplier.defined_at.get(shared).unwrap_or(0);
-                let defined_at = since.max(redefined).max(local_since).max(floor);
-                shared.routes.note_defined_at(kind, defined_at);
-                let name = name.clone();
-                _ = announcer.send((defined_at.max(first), Defaults { name, since }));
+                let defined_at = redefined.max(local_since).max(floor);
+                shared.routes.note_defined_at(kind, defined_at.max(since));
+                let (defined_at, name) = (defined_at.max(first), name.clone());
+                let exemption =
+                    upgrade::exemption(shared, kind, (source, &name), since, defined_at);
+                let (from, compared_through) =
+                    (exemption.await).map_or((since, since), |it| (it.from, it.compared_through));
+                _ = self.archive.defaults.set((shared.clone(), name.clone()));
+                let defaults = Defaults {
+                    name,
+                    since,
+                    compared_through,
+                };
+                if let Some(announcer) = self.defined_at.lock().take() {
+                    _ = announcer.send((defined_at.max(from), defaults));
+                }
                 self.may_take_reads.cancel();
             }
             recording.changed().await.context("the cache has stopped")?;

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
 use super::record::{Keys, Record};
-use crate::gateway::own_keys::put_if_written_at;
+use crate::gateway::own_keys::{put_all_if_written_at, put_if_written_at};
 use crate::refused_write::is_refused_write;
 
 /// Informers keep the old defaults for this long after the last cache with them has died. A cache
@@ -91,7 +91,8 @@ impl Holder {
                 lease: id,
                 ..PutRequest::default()
             };
-            self.put_unless_written_since(Revision(0), put).await?;
+            // A key that does not exist was written at zero.
+            put_if_written_at(&self.mirror, [(put.key.clone(), Revision(0))], put).await?;
         }
         Ok(())
     }
@@ -153,16 +154,23 @@ impl Holder {
             None => (self.record_of_0_5().await?, Revision(0)),
         };
         let amended = found.amended(&self.name, &held);
-        let put = PutRequest {
-            key: self.keys.record.clone().into(),
-            value: amended.encode().into(),
+        let put = |key: String, value: Vec<u8>| PutRequest {
+            key: key.into(),
+            value: value.into(),
             ..PutRequest::default()
         };
-        if self.put_unless_written_since(written_at, put).await? && amended.since != found.since {
+        let mut puts = vec![put(self.keys.record.clone(), amended.encode())];
+        puts.extend(found.removal_by(&amended).map(|removal| {
+            let value = serde_json::to_vec(&removal).expect("it is plain data");
+            put(self.keys.removal(), value)
+        }));
+        let unchanged = [(puts[0].key.clone(), written_at)];
+        let has_written = put_all_if_written_at(&self.mirror, unchanged, puts).await?;
+        if has_written && amended.since != found.since {
             let defaults = &self.name;
             tracing::info!(
                 defaults,
-                "kube-apiserver's earlier release or feature gates are gone, so informers list again"
+                "kube-apiserver's earlier release or feature gates are gone, so the informers of kinds that differ list again"
             );
         }
         Ok(())
@@ -197,12 +205,6 @@ impl Holder {
             name,
             if is_change { own.mod_revision } else { 0 },
         ))
-    }
-
-    /// Returns whether it wrote. A key that does not exist was written at zero.
-    async fn put_unless_written_since(&self, at: Revision, put: PutRequest) -> tonic::Result<bool> {
-        let unchanged = [(put.key.clone(), at)];
-        put_if_written_at(&self.mirror, unchanged, put).await
     }
 }
 

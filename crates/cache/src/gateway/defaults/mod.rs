@@ -14,10 +14,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_gateway::{Defaults, FloorNote, Recording};
+use tidemark_gateway::{Defaults, Ending, FloorNote, FormsNote, Recording};
 use tidemark_history::Revision;
+use tidemark_kube::Collection;
 use tidemark_mirror::{Excerpt, Mirror, Snapshot};
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
 use self::holder::Holder;
 pub use self::record::Keys;
@@ -28,6 +30,10 @@ pub struct HeldDefaults {
     pub keys: Arc<Keys>,
     /// By name. Each has a receiver for each kind that is shown with it.
     held: Arc<Mutex<BTreeMap<String, watch::Sender<Recording>>>>,
+    /// Cancelled when the cache stops.
+    stopping: CancellationToken,
+    /// Each holder has a receiver, until it has let go.
+    holders: watch::Sender<()>,
 }
 
 impl HeldDefaults {
@@ -37,7 +43,15 @@ impl HeldDefaults {
             excerpt,
             keys: keys.into(),
             held: Arc::default(),
+            stopping: CancellationToken::new(),
+            holders: watch::Sender::new(()),
         }
+    }
+
+    /// See [`tidemark_gateway::Memory::release_defaults`].
+    pub async fn release_all(&self) {
+        self.stopping.cancel();
+        self.holders.closed().await;
     }
 
     /// See [`tidemark_gateway::Memory::hold_defaults`].
@@ -55,6 +69,7 @@ impl HeldDefaults {
             name.to_owned(),
         );
         let (held, name) = (self.held.clone(), name.to_owned());
+        let (stopping, running) = (self.stopping.clone(), self.holders.subscribe());
         tokio::spawn(async move {
             let release = async {
                 loop {
@@ -68,8 +83,10 @@ impl HeldDefaults {
             };
             tokio::select! {
                 _ = release => holder.let_go().await,
+                () = stopping.cancelled() => holder.let_go().await,
                 never = holder.hold(&recording) => match never {},
             }
+            drop(running);
         });
         receiver
     }
@@ -110,10 +127,21 @@ impl Permit {
     pub fn reaches(&mut self, state: &Snapshot) -> bool {
         let written_at = (state.get(self.keys.record.as_bytes())).map(|it| it.mod_revision);
         if written_at != self.allowed_by {
-            let Defaults { name, since } = &self.defaults;
+            let Defaults { name, since, .. } = &self.defaults;
             let record = self.keys.record_in(state);
             self.allowed_by = record.and_then(|(it, at)| it.allows(name, *since).then_some(at));
         }
         self.allowed_by.is_some()
+    }
+
+    /// How a history of `collection` ends that may not reach `state`. Its watchers try to resume if the
+    /// kind may turn out to be exempt, and are otherwise told at once to list again.
+    pub fn ending(&self, state: &Snapshot, collection: &Collection) -> Ending {
+        let key = (self.keys).forms_note(&(collection.resource(), collection.version.clone()));
+        let note = (state.get(key.as_bytes())).map(|it| FormsNote::decode(&it.value.read()));
+        match note.is_some_and(|it| it.has_other_than(&self.defaults.name)) {
+            true => Ending::Interrupted,
+            false => Ending::Broken,
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidemark_gateway::FloorNote;
+use tidemark_gateway::{FloorNote, FormsNote, KindName, Removal};
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kube::own_keys::{DEFAULTS_OF_0_5, OWN_NAME, THIS_WRITE, normal_prefix};
 use tidemark_mirror::Snapshot;
@@ -37,6 +37,14 @@ impl Keys {
 
     pub fn floor_note(&self, resource: &str) -> String {
         self.root.clone() + &FloorNote::key(resource)
+    }
+
+    pub fn forms_note(&self, kind: &KindName) -> String {
+        self.root.clone() + &FormsNote::key(kind)
+    }
+
+    pub fn removal(&self) -> String {
+        self.root.clone() + &Removal::key()
     }
 
     pub fn holder(&self, lease: i64) -> String {
@@ -103,6 +111,12 @@ impl Record {
             false => THIS_WRITE,
         };
         Self { defaults, since }
+    }
+
+    /// What writing `amended` in its place removes, if anything.
+    pub fn removal_by(&self, amended: &Self) -> Option<Removal> {
+        let (removed, previous) = (&self.defaults - &amended.defaults, self.since);
+        (!removed.is_empty()).then_some(Removal { removed, previous })
     }
 }
 

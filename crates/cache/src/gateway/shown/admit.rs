@@ -14,10 +14,12 @@ use tidemark_mirror::{Event, Index, IndexPart, Record, Snapshot};
 
 /// How many objects of a list one core takes at a time.
 const RUN: usize = 1024;
+/// The most that its revision adds to a stored object.
+const REVISION_BYTES: usize = 32;
 
 /// The kinds whose labels and selectable fields kube-apiserver derives from nothing but those same
 /// stored values, [`TWINS`] aside. A job, for one, can take its labels from its template.
-const SELECTED_AS_STORED: [(&str, &str); 6] = [
+pub const SELECTED_AS_STORED: [(&str, &str); 6] = [
     ("", "configmaps"),
     ("", "nodes"),
     ("", "pods"),
@@ -167,25 +169,40 @@ impl Admitter {
 
     /// Whether a get that is answered from `stored` would give exactly `value`.
     fn is_served_as(&self, stored: &Record, value: &[u8]) -> bool {
+        (self.served_protobuf(stored)).is_some_and(|it| it == value)
+    }
+
+    /// Has `read` look at a shown version as kube-apiserver's list holds it. A record is shared with the
+    /// mirror only if it gives just those bytes. `None` if it cannot be read.
+    pub fn as_listed<T>(&self, shown: &Record, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        match self.collection().has_protobuf() {
+            true => protobuf::unwrap_envelope(&self.served_protobuf(shown)?).map(read),
+            false => Some(read(&shown.value.read())),
+        }
+    }
+
+    /// The answer to a get, if that needs no conversion.
+    fn served_protobuf(&self, stored: &Record) -> Option<Vec<u8>> {
         let format = Format {
             shape: Shape::Object,
             encoding: Encoding::Protobuf,
         };
         let mut renderer = Renderer::new(self.collection().clone(), format);
         let Some(decoded @ Decoded::Object(_)) = &stored.note else {
-            return false;
+            return None;
         };
         if !self.collection().has_protobuf() || renderer.must_convert(decoded) {
-            return false;
+            return None;
         }
+        let mut served = Vec::with_capacity(stored.value.len() + REVISION_BYTES);
         let stored = Stored {
             key: &stored.key,
             value: ValueRef::Value(&stored.value),
             decoded,
             revision: stored.mod_revision,
         };
-        let mut served = Vec::with_capacity(value.len());
-        renderer.object(&mut served, stored, 0).is_ok() && served == value
+        renderer.object(&mut served, stored, 0).ok()?;
+        Some(served)
     }
 
     /// Admits a list on all cores. `stored` is any recent state of the mirror.

@@ -29,6 +29,7 @@ use super::matcher::{
 use super::past::{self, Past, Sources, Tally, Witness};
 use super::recall::recall;
 use super::replayer::Replayer;
+use super::upgrade::Build;
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
 use crate::gateway::ages::Ages;
 use crate::gateway::defaults::{Keys, Permit};
@@ -169,6 +170,10 @@ pub async fn follow(
     let keys = KeyRange::prefix(admitter.collection().prefix.as_bytes());
     let may_change_at_restart =
         is_converted_by_webhook || ip_families::may_be_defaulted(admitter.collection(), &state);
+    _ = shown.build.set(Build {
+        defaults: defaults.clone(),
+        is_uniform: defaults.names_gates() && !may_change_at_restart,
+    });
     let is_same_era = |latest: &tidemark_mirror::View| latest.indexes.era == view.indexes.era;
     // Revisions of a replaced history would mean something else to kube-apiserver.
     let forgotten_below = Revision(match mirror.era() > Era::FIRST {
@@ -319,7 +324,7 @@ impl Follower {
         let Excerpted { view, state } = self.excerpt.latest().ok_or(Ending::Interrupted)?;
         let mut events = Vec::new();
         if !self.permit.reaches(&state) {
-            return Err(Ending::Broken);
+            return Err((self.permit).ending(&state, self.sources.admitter.collection()));
         }
         if self.permit.has_floor_risen(&state) {
             return Err(Ending::Interrupted);

@@ -21,9 +21,10 @@ mod replayer;
 mod resume_tests;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -122,6 +123,8 @@ pub struct Shown {
     holds: Holds,
     /// See [`tidemark_gateway::Supply::defined_at`].
     defined_at: Mutex<Revision>,
+    /// Set when the history begins.
+    build: OnceLock<upgrade::Build>,
     trimmed: Mutex<Trimmed>,
     /// Has the follower look at the mirror and at the readers' wishes. It is woken by the kind's
     /// own events, but not by those of the others.
@@ -162,6 +165,7 @@ impl Shown {
             is_recalling: false.into(),
             holds: Holds::default(),
             defined_at: Mutex::default(),
+            build: OnceLock::new(),
             trimmed: Mutex::default(),
             nudge: Notify::new(),
             give_up: CancellationToken::new(),
@@ -330,13 +334,14 @@ impl Source for Shown {
         Ok(None)
     }
 
-    async fn changes(&self, _: &Read, after: Option<Past>) -> Result<Arc<View>, Refusal> {
+    async fn changes(&self, read: &Read, after: Option<Past>) -> Result<Arc<View>, Refusal> {
         let age = after.map_or(Age::Fresh, |_| Age::Any);
         let view = self.view(Wanted::Changes, age).await?;
-        match after {
-            Some(past) => self.back_to(view, past.revision).await,
-            None => Ok(view),
-        }
+        let Some(Past { revision, .. }) = after else {
+            return Ok(view);
+        };
+        self.refuse_uncompared(read, &view, revision).await?;
+        self.back_to(view, revision).await
     }
 
     fn follow(&self, view: &View, read: &Read, after: Revision) -> Watch {
@@ -353,7 +358,9 @@ impl Source for Shown {
     fn why_too_old(&self, revision: Revision) -> Expiry {
         let reach = *self.reach.borrow();
         match revision < reach.lowest {
-            _ if revision + 1 < *self.defined_at.lock() => Expiry::Redefined,
+            _ if revision + 1 < *self.defined_at.lock() || self.precedes_removal(revision + 1) => {
+                Expiry::Redefined
+            }
             true => reach.why_no_lower,
             false => self.mirror.why_too_old(revision),
         }

@@ -258,10 +258,8 @@ impl Reflector {
         });
         let upstream = Arc::new(KindUpstream {
             archive: KindArchive {
-                oldest_accepted: Arc::default(),
-                kind: kind.clone(),
-                servers: servers.clone(),
                 source: Arc::new(Some(Arc::new(release.clone())).into()),
+                ..KindArchive::new(kind.clone(), servers.clone())
             },
             changed_shape: self.changed_shape.clone(),
             prover: Arc::new(Prover::new(

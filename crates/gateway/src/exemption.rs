@@ -1,0 +1,192 @@
+//! The store's notes by which a kind's watches get across the end of an upgrade of kube-apiserver.
+//!
+//! The record of defaults ends every watch when a build is removed from it. A kind is exempt if the
+//! remaining build shows its objects in the same bytes. journal/upgrade-exemptions.md has the argument.
+//!
+//! The keys start with that of the record, so a right to its keys covers them. They bear the version of
+//! their format, and one that cannot be read counts as absent, which only makes informers list again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::Sum;
+use std::time::Duration;
+
+use aws_lc_rs::digest::{SHA256, digest};
+use serde::{Deserialize, Serialize};
+use tidemark_kube::own_keys::OWN_NAME;
+use tokio::time::timeout;
+
+use crate::floor::{defaults_in, defaults_since, write_own_key};
+use crate::{KindName, Memory, State};
+
+/// A note that is not written in this time is given up, since watchers or a shutdown wait for it.
+const NOTE_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Stands for a set of objects, each as an item of kube-apiserver's list.
+///
+/// It is the sum of their hashes, so their order does not matter. An object's bytes hold its name and
+/// revision, and a random uid, which keeps a reader of the note from guessing a secret.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Digest(u128);
+
+impl Digest {
+    /// That of one object, in JSON or in protobuf without an envelope.
+    pub fn of(object: &[u8]) -> Self {
+        let hash = digest(&SHA256, object);
+        let half = hash.as_ref().first_chunk().expect("it has 32 bytes");
+        Self(u128::from_be_bytes(*half))
+    }
+}
+
+impl Sum for Digest {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        Self(parts.fold(0, |sum, part| sum.wrapping_add(part.0)))
+    }
+}
+
+impl From<Digest> for String {
+    fn from(digest: Digest) -> Self {
+        format!("{:032x}", digest.0)
+    }
+}
+
+impl TryFrom<String> for Digest {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        u128::from_str_radix(&text, 16).map(Self)
+    }
+}
+
+/// All of a kind's objects at one revision, as one build shows them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShownForms {
+    /// The revision.
+    pub revision: i64,
+    /// That of the objects.
+    pub digest: Digest,
+}
+
+/// What the last removal took out of the record of defaults. The same transaction writes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    /// The names of the defaults.
+    pub removed: BTreeSet<String>,
+    /// The revision of the removal before it, or zero.
+    pub previous: i64,
+}
+
+impl Removal {
+    /// Below the root of all keys.
+    pub fn key() -> String {
+        format!("{OWN_NAME}defaults-v1-removal")
+    }
+
+    /// The removal at `revision`, unless a cache of 0.7.0 has made that, or there has been a later one.
+    pub(crate) fn at(state: &dyn State, revision: i64) -> Option<Self> {
+        let key = Self::key();
+        (state.revision_of(&key)? == revision).then_some(())?;
+        serde_json::from_slice(&state.value(&key)?).ok()
+    }
+}
+
+/// What came of comparing the builds of one removal with a remaining one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    pub old: BTreeSet<String>,
+    pub new: String,
+    /// The revisions of the removal before, and of this one. It is about the resumes from between the two.
+    pub from: i64,
+    pub removed_at: i64,
+    /// Every version that is live at the removal, and was written up to this revision, looks the same
+    /// under all of them. `None` if some does not, or could not be compared.
+    pub equal_through: Option<i64>,
+}
+
+/// What the store has noted of one kind in one version, in JSON.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormsNote {
+    /// By the name of the defaults.
+    pub(crate) shown: BTreeMap<String, ShownForms>,
+    pub(crate) verdict: Option<Verdict>,
+}
+
+impl FormsNote {
+    /// Below the root of all keys.
+    pub fn key((resource, version): &KindName) -> String {
+        format!("{OWN_NAME}defaults-v1-forms-{version}-{resource}")
+    }
+
+    /// A damaged one is empty.
+    pub fn decode(value: &[u8]) -> Self {
+        serde_json::from_slice(value).unwrap_or_default()
+    }
+
+    /// Whether there is anything to compare the defaults `name` with.
+    pub fn has_other_than(&self, name: &str) -> bool {
+        self.shown.keys().any(|it| it != name)
+    }
+
+    pub(crate) fn in_state(state: &dyn State, kind: &KindName) -> Self {
+        Self::decode(&state.value(&Self::key(kind)).unwrap_or_default())
+    }
+
+    /// Writes what `change` makes of a kind's note, if anything. A failure costs only relists.
+    pub(crate) async fn amend(
+        memory: &dyn Memory,
+        kind: &KindName,
+        change: impl Fn(&mut Self, &dyn State),
+    ) {
+        let changed = |state: &dyn State| {
+            let found = Self::in_state(state, kind);
+            let mut note = found.clone();
+            change(&mut note, state);
+            (note != found).then(|| serde_json::to_vec(&note).expect("it is plain data"))
+        };
+        let key = Self::key(kind);
+        let writing = timeout(NOTE_PATIENCE, write_own_key(memory, &key, changed));
+        let written = writing.await.unwrap_or(Err("it does not answer".into()));
+        if let Err(why) = written {
+            tracing::info!(key, why, "cannot write to the store how a kind is shown");
+        }
+    }
+}
+
+/// Notes how the cache shows a kind at present, so that the next build can be compared with that.
+pub async fn note_shown_forms(memory: &dyn Memory, kind: &KindName) {
+    let Some((name, forms)) = memory.shown_forms(kind).await else {
+        return;
+    };
+    let enter = |note: &mut FormsNote, state: &dyn State| {
+        let last_removal = defaults_since(state).and_then(|since| Removal::at(state, since));
+        let mut of_use = defaults_in(state);
+        of_use.extend(last_removal.into_iter().flat_map(|it| it.removed));
+        note.shown.retain(|other, _| of_use.contains(other));
+        let noted = note.shown.entry(name.clone()).or_insert(forms);
+        if noted.revision < forms.revision {
+            *noted = forms;
+        }
+    };
+    FormsNote::amend(memory, kind, enter).await;
+}
+
+#[test]
+fn a_digest_tells_sets_of_objects_apart_but_not_their_order() {
+    let of =
+        |objects: &[&str]| -> Digest { (objects.iter().map(|it| Digest::of(it.as_bytes()))).sum() };
+    assert_eq!(of(&["a", "b"]), of(&["b", "a"]));
+    for other in [&["a"][..], &["ab"], &["a", "c"], &["a", "b", "b"], &[]] {
+        assert_ne!(of(&["a", "b"]), of(other));
+    }
+}
+
+#[test]
+fn the_first_format_of_the_notes_stays_readable() {
+    let note = FormsNote::decode(
+        br#"{"shown":{"a":{"revision":7,"digest":"000000000000000000000000000000ff"}},
+        "verdict":{"old":["a"],"new":"b","from":0,"removed_at":9,"equal_through":7}}"#,
+    );
+    assert_eq!(note.shown["a"].digest, Digest(255));
+    assert_eq!(note.verdict.unwrap().equal_through, Some(7));
+    assert_eq!(FormsNote::decode(b"{"), FormsNote::default());
+}
