@@ -1,0 +1,119 @@
+package suite
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"tidemark/compat/internal/harness"
+)
+
+const (
+	configMaps = inDefault + "configmaps"
+	csiDrivers = "/apis/storage.k8s.io/v1/csidrivers"
+)
+
+// awaitRemoval waits until the record of defaults has had a removal after `since`, and the cache serves these kinds past it.
+func (z *zoo) awaitRemoval(since int64, kinds ...string) {
+	harness.Eventually(z.t, func() error {
+		z.open(z.cache + kinds[0])
+		if record := z.recordOfDefaults(); record.Since == since || len(record.Defaults) > 1 {
+			return errors.New("the old defaults are still in the record")
+		}
+		return nil
+	})
+	for _, kind := range kinds {
+		z.awaitFromMemory(kind)
+	}
+}
+
+func (z *zoo) relabelled(argv []string) []string {
+	_, version := fetch(z.t, z.client, "GET", z.cache+"/version", "")
+	return append(argv, fmt.Sprint("--version=", decodeAll(version)[0]["gitVersion"], "-vendor.2"))
+}
+
+func TestGatewayResumesOnlyTheKindsThatANewBuildShowsAsTheOldOneDid(t *testing.T) {
+	z, cache := startShown(t, "--feature-gates=MaxUnavailableStatefulSet=false")
+	sets, widgets := z.createStatefulSet(), z.defineWidgets("")
+	z.write("POST", configMaps, `{"metadata":{"name":"s"}}`)
+	z.write("POST", inDefault+"services", `{"metadata":{"name":"s"},"spec":{"ports":[{"port":80}]}}`)
+	z.write("POST", csiDrivers, `{"metadata":{"name":"s"},"spec":{}}`)
+	z.write("POST", widgets, widget("s"))
+	z.awaitFromMemory(widgets)
+	kinds := []string{sets, configMaps, inDefault + "services", csiDrivers, widgets}
+	gate := func(isOn bool) func([]string) []string {
+		return func(argv []string) []string {
+			return append(argv, fmt.Sprint("--feature-gates=MaxUnavailableStatefulSet=", isOn))
+		}
+	}
+	upgrade := func(argv []string) []string {
+		return slices.Concat([]string{harness.Newest.Program("kube-apiserver")}, argv[1:])
+	}
+	for _, round := range []struct {
+		name      string
+		change    func([]string) []string
+		stopCache func()
+		expired   []string
+	}{
+		{"another gate", gate(true), nil, []string{sets}},
+		{"the first gate again, and a crash of the cache", gate(false), cache.Crash, kinds},
+		{"another release, and a restart of the cache", upgrade, cache.Terminate, []string{csiDrivers}},
+	} {
+		resumes := map[string]string{}
+		for _, kind := range kinds {
+			resumes[kind] = z.listedAt(kind)
+		}
+		since, server := z.recordOfDefaults().Since, z.APIServers[0]
+		server.Crash()
+		if round.stopCache != nil {
+			round.stopCache()
+		}
+		server.Argv = round.change(server.Argv)
+		server.Launch().Await()
+		if round.stopCache != nil {
+			cache.Launch().Await()
+		}
+		z.awaitRemoval(since, kinds...)
+		for _, kind := range kinds {
+			expected := map[bool]string{true: "410", false: "MODIFIED"}[slices.Contains(round.expired, kind)]
+			assert.Equal(t, expected, z.outcomeOf(kind, z.open(resumes[kind])), "%s after %s", kind, round.name)
+		}
+	}
+}
+
+// A client at a later revision may have got those versions from the old build, through a cache that noted nothing.
+func TestGatewayExpiresOnlyTheWatchesThatSelectAVersionWhichNoCacheHasCompared(t *testing.T) {
+	t.Parallel()
+	z := newZoo(t, harness.Oldest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 2))
+	sets, upgraded, old := z.createStatefulSet(), z.APIServers[0], z.APIServers[1]
+	z.write("POST", configMaps, `{"metadata":{"name":"s","labels":{"a":"b"}}}`)
+	behind := z.startCacheBefore(old.HTTP)
+	z.listedAt(sets)
+	early := z.listedAt(configMaps)
+	upgraded.Argv = z.relabelled(upgraded.Argv)
+	upgraded.Crash()
+	ahead := z.startCacheBefore(upgraded.Launch().Await().HTTP)
+	early = strings.Replace(early, behind.HTTP, ahead.HTTP, 1)
+	old.Crash()
+	z.write("POST", configMaps, `{"metadata":{"name":"uncompared"}}`)
+	late, ofSets, since := z.listedAt(configMaps), z.listedAt(sets), z.recordOfDefaults().Since
+	behind.Terminate()
+	z.awaitRemoval(since, configMaps, sets)
+
+	for selector, expected := range map[string]string{
+		"": "410",
+		"&fieldSelector=metadata.name%3Duncompared": "410",
+		"&fieldSelector=metadata.name%3Ds":          "MODIFIED",
+		"&labelSelector=a%3Db":                      "MODIFIED",
+	} {
+		assert.Equal(t, expected, z.outcomeOf(configMaps, z.open(late+selector)), selector)
+	}
+	assert.Equal(t, "ADDED", z.outcomeOf(configMaps, z.open(early)))
+	// Whether both builds select a stateful set's replaced versions alike is not known.
+	assert.Equal(t, "MODIFIED", z.outcomeOf(sets, z.open(ofSets)))
+	assert.Equal(t, "410", z.outcomeOf(sets, z.open(ofSets+"&labelSelector=at")))
+}
