@@ -116,19 +116,21 @@ func TestGatewayHasInformersListAgainOnlyIfKubeAPIServerComesBackWithOtherGatesO
 	}
 	z, cache := startShown(t, gate(false)(nil)...)
 	sets := z.createStatefulSet()
+	// The newer release gives these a default, and leaves stateful sets as they are.
+	z.write("POST", csiDrivers, `{"metadata":{"name":"s"},"spec":{}}`)
 	for _, round := range []struct {
-		name          string
+		name, kind    string
 		change        func([]string) []string
 		restartsCache bool
 		expected      string
 	}{
-		{"a plain restart", slices.Clone[[]string], false, "MODIFIED"},
-		{"another gate", gate(true), false, "410"},
-		{"a plain restart of both", slices.Clone[[]string], true, "MODIFIED"},
-		{"the first gate again, and a new cache", gate(false), true, "410"},
-		{"another release", upgrade, false, "410"},
+		{"a plain restart", sets, slices.Clone[[]string], false, "MODIFIED"},
+		{"another gate", sets, gate(true), false, "410"},
+		{"a plain restart of both", sets, slices.Clone[[]string], true, "MODIFIED"},
+		{"the first gate again, and a new cache", sets, gate(false), true, "410"},
+		{"another release", csiDrivers, upgrade, false, "410"},
 	} {
-		resume := z.listedAt(sets)
+		resume := z.listedAt(round.kind)
 		open := z.open(resume)
 		z.restartAPIServer(round.change)
 		if round.restartsCache {
@@ -139,11 +141,11 @@ func TestGatewayHasInformersListAgainOnlyIfKubeAPIServerComesBackWithOtherGatesO
 			_, err := io.ReadAll(open.Body)
 			assert.NotErrorIs(t, err, context.DeadlineExceeded, "an open watch goes on after %s", round.name)
 		}
-		z.awaitOK(z.cache + sets)
+		z.awaitOK(z.cache + round.kind)
 		if round.expected == "410" {
-			z.awaitExpiry(sets, resume)
+			z.awaitExpiry(round.kind, resume)
 		}
-		assert.Equal(t, round.expected, z.outcomeOf(sets, z.open(resume)), round.name)
+		assert.Equal(t, round.expected, z.outcomeOf(round.kind, z.open(resume)), round.name)
 	}
 	// No second 410 follows when the leases of the earlier caches end.
 	open := z.open(z.listedAt(sets))
