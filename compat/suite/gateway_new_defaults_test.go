@@ -31,9 +31,11 @@ import (
 )
 
 // createStatefulSet makes an object whose defaults depend on the gate MaxUnavailableStatefulSet, and returns its kind's path.
-func (z *zoo) createStatefulSet() string {
+func (z *zoo) createStatefulSet() string { return z.createStatefulSetNamed("s") }
+
+func (z *zoo) createStatefulSetNamed(name string) string {
 	sets := "/apis/apps/v1/namespaces/default/statefulsets"
-	z.write("POST", sets, `{"metadata":{"name":"s"},"spec":{"selector":{"matchLabels":{"a":"b"}},
+	z.write("POST", sets, `{"metadata":{"name":"`+name+`"},"spec":{"selector":{"matchLabels":{"a":"b"}},
 		"template":{"metadata":{"labels":{"a":"b"}},"spec":{"containers":[{"name":"c","image":"i"}]}}}}`)
 	return sets
 }
@@ -116,6 +118,8 @@ func TestGatewayHasInformersListAgainOnlyIfKubeAPIServerComesBackWithOtherGatesO
 	}
 	z, cache := startShown(t, gate(false)(nil)...)
 	sets := z.createStatefulSet()
+	// A write stores the default, after which both gates show s alike. This one is never written again.
+	z.createStatefulSetNamed("untouched")
 	// The newer release gives these a default, and leaves stateful sets as they are.
 	z.write("POST", csiDrivers, `{"metadata":{"name":"s"},"spec":{}}`)
 	for _, round := range []struct {
