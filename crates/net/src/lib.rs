@@ -8,6 +8,7 @@
 mod accept;
 mod address;
 mod arrivals;
+mod beat;
 mod body_source;
 mod caller;
 mod capacity;
@@ -61,6 +62,7 @@ mod wire;
 pub use accept::Listener;
 pub use address::{is_loopback_url, parse_endpoint, parse_url};
 pub use arrivals::Arrivals;
+pub use beat::next_beat;
 pub use body_source::ForwardedBody;
 pub use caller::{Caller, Role};
 pub use capacity::{Descriptor, raise_open_file_limit};

@@ -3,20 +3,30 @@
 //! A single-threaded runtime, such as a simulation's, keeps all of it to itself.
 
 pub mod overflow;
+#[cfg(all(tokio_unstable, target_os = "linux"))]
+mod reserve;
+#[cfg(not(all(tokio_unstable, target_os = "linux")))]
+#[path = "threads/no_reserve.rs"]
+mod reserve;
 pub mod visit;
 
 use std::future::poll_fn;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
+use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor, RuntimeMetrics};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::reserve::Reserve;
+
 static POOL_GIVES_WAY: AtomicBool = AtomicBool::new(false);
+/// A cache has these, for the threads that serve and for those of [`apart`].
+static SERVING_RESERVE: OnceLock<Arc<Reserve>> = OnceLock::new();
+static APART_RESERVE: OnceLock<Arc<Reserve>> = OnceLock::new();
 
 static POOL: LazyLock<Runtime> = LazyLock::new(|| {
     start(
@@ -30,13 +40,13 @@ static POOL: LazyLock<Runtime> = LazyLock::new(|| {
 
 static APART: LazyLock<Runtime> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    start(
-        Builder::new_multi_thread()
-            .thread_name("apart")
-            .worker_threads(cores.clamp(2, 8))
-            .enable_all(),
-    )
-    .expect("threads can be started")
+    let (mut builder, workers) = (Builder::new_multi_thread(), cores.clamp(2, 8));
+    builder.thread_name("apart").worker_threads(workers);
+    if SERVING_RESERVE.get().is_some() {
+        let reserve = Reserve::of(&mut builder, workers).expect("threads can be started");
+        _ = APART_RESERVE.set(reserve);
+    }
+    start(builder.enable_all()).expect("threads can be started")
 });
 
 static FEEDS: LazyLock<Runtime> = LazyLock::new(|| {
@@ -67,6 +77,23 @@ pub fn start(builder: &mut Builder) -> std::io::Result<Runtime> {
     let runtime = builder.thread_keep_alive(FOR_GOOD).build()?;
     runtime.spawn_blocking(|| {});
     Ok(runtime)
+}
+
+/// Builds the runtime of a cache, which must never be dropped. While that is calm, one thread serves.
+pub fn start_with_reserve() -> std::io::Result<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    // A runtime's workers begin to sleep before it can be asked how many they are.
+    let asked = std::env::var("TOKIO_WORKER_THREADS").ok();
+    let workers = asked.and_then(|it| it.parse().ok());
+    let workers = workers.or(std::thread::available_parallelism().ok());
+    _ = SERVING_RESERVE.set(Reserve::of(&mut builder, workers.map_or(1, usize::from))?);
+    start(builder.enable_all())
+}
+
+/// The time that the workers of the runtime that serves, which has these `metrics`, have spent on tasks.
+pub fn serving_time(metrics: &RuntimeMetrics) -> Duration {
+    let each = (0..metrics.num_workers()).map(|it| metrics.worker_total_busy_duration(it));
+    (SERVING_RESERVE.get().and_then(|it| it.busy_time())).unwrap_or_else(|| each.sum())
 }
 
 /// A server calls this before it serves, since tokio panics if the system refuses a runtime its thread.

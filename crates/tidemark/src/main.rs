@@ -89,6 +89,7 @@ fn start_threads(command: &Command) -> std::io::Result<tokio::runtime::Runtime> 
             tidemark_net::threads::make_pool_give_way();
             tidemark_net::threads::overflow::runtime(options.threads.get())?
         }
+        Command::Cache(_) => tidemark_net::threads::start_with_reserve()?,
         _ => {
             tidemark_net::threads::start(tokio::runtime::Builder::new_multi_thread().enable_all())?
         }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use tokio::runtime::Handle;
 
-use super::{APART, HANDSHAKES, POOL};
+use super::{APART, APART_RESERVE, HANDSHAKES, POOL, SERVING_RESERVE};
 
 /// No worker is kept from its tasks for longer, besides the job itself.
 const PATIENCE: Duration = Duration::from_millis(20);
@@ -17,6 +17,8 @@ const PATIENCE: Duration = Duration::from_millis(20);
 pub async fn all(job: fn()) {
     let own = Handle::current();
     for threads in [&own, POOL.handle(), APART.handle(), HANDSHAKES.handle()] {
+        let reserves = [SERVING_RESERVE.get(), APART_RESERVE.get()];
+        reserves.iter().flatten().for_each(|it| it.release_all());
         workers(threads, job, PATIENCE).await;
     }
     blocking_threads(job).await;
