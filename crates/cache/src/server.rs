@@ -17,8 +17,8 @@ use serde_json::json;
 use tidemark_clients::{Clients, TOP_PATH};
 use tidemark_gateway::Gateway;
 use tidemark_kube::{Catalog, Declaration, Status, TenantPath};
+use tidemark_mirror::Mirror;
 use tidemark_mirror::restores::{Verdict, WitnessLocation};
-use tidemark_mirror::{Mirror, Need};
 use tidemark_net::{Limits, Peer, Responding, Service, Steering, monitoring, serve};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -390,7 +390,7 @@ async fn check_mirror(mirror: &Mirror, serves_etcd: bool) -> Result<(), String> 
         definitions.check_ready()?;
     }
     let proof = match mirror.is_filled() {
-        true => tokio::time::timeout(READINESS_TIMEOUT, mirror.fresh_view(Need::Changes))
+        true => tokio::time::timeout(READINESS_TIMEOUT, mirror.prove_for_check())
             .await
             .unwrap_or(Err(Unproven::Stale)),
         false if mirror.has_wrong_prefix() => Err(Unproven::WrongPrefix),

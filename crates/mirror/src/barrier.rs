@@ -9,7 +9,7 @@ use tidemark_history::{HistoryId, Revision};
 
 use crate::Era;
 use crate::ticks::Ticks;
-use crate::timing::{PROOF_TIMEOUT, REFILL_TIMEOUT};
+use crate::timing::{HEARTBEAT, PROOF_TIMEOUT, REFILL_TIMEOUT};
 
 /// At this many, every other answer is forgotten. That is safe, since the next releases the same reads.
 const MAX_ANSWERS: usize = 4096;
@@ -110,6 +110,9 @@ pub struct Barrier<W> {
     waiting: [VecDeque<Waiter<W>>; 2],
     max_waiting: usize,
     probes_sent: u64,
+    last_sent: Ticks,
+    /// From when on a waiter that is in no hurry gets a probe of its own again.
+    next_extra_probe: Ticks,
     /// Answers of this era that are not applied yet, in ascending order of probe and revision.
     answers: VecDeque<(Probe, Revision)>,
     latest: Probed,
@@ -127,6 +130,8 @@ impl<W> Barrier<W> {
             waiting: Default::default(),
             max_waiting,
             probes_sent: 0,
+            last_sent: 0,
+            next_extra_probe: 0,
             answers: VecDeque::new(),
             latest: Probed::default(),
             holding: Holding::Nothing,
@@ -157,8 +162,22 @@ impl<W> Barrier<W> {
 
     /// Call before sending a probe.
     pub fn begin_probe(&mut self) -> Probe {
-        self.probes_sent += 1;
+        (self.probes_sent, self.last_sent) = (self.probes_sent + 1, self.now);
         self.trial_probe()
+    }
+
+    /// Whether a probe has to be sent although no read asks for one.
+    pub fn is_heartbeat_due(&self) -> bool {
+        self.now - self.last_sent >= HEARTBEAT
+    }
+
+    /// Whether a waiter that is in no hurry gets a probe now. One does in each heartbeat's time.
+    pub fn grants_extra_probe(&mut self) -> bool {
+        let is_granted = self.now >= self.next_extra_probe;
+        if is_granted {
+            self.next_extra_probe = self.now + HEARTBEAT;
+        }
+        is_granted
     }
 
     /// A probe that only tries a member out. Its answer must not be given to [`Barrier::answer`].
@@ -311,6 +330,21 @@ mod tests {
     fn probe(barrier: &mut Barrier<&str>, identity: HistoryId, revision: i64) -> Probed {
         let probe = barrier.begin_probe();
         barrier.answer(probe, identity, Revision(revision), false)
+    }
+
+    #[test]
+    fn frequent_checks_need_no_more_probes_than_heartbeats_do() {
+        let mut barrier = Barrier::<()>::new(1);
+        let mut probes_with = |checks_a_tick: usize| {
+            let ticks = (0..20).filter(|_| {
+                barrier.tick();
+                let granted = (0..checks_a_tick).filter(|_| barrier.grants_extra_probe());
+                let wanted = granted.count() + usize::from(barrier.is_heartbeat_due());
+                wanted > 0 && barrier.begin_probe().number > 0
+            });
+            ticks.count()
+        };
+        assert_eq!([0, 10].map(&mut probes_with), [10, 10]);
     }
 
     #[test]

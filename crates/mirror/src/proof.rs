@@ -20,6 +20,14 @@ const WOKEN_BY_ONE_TASK: usize = 16;
 
 type Release = oneshot::Sender<Result<(), Unproven>>;
 
+/// When a waiter's probe is sent. In either case that is after it has arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    AtOnce,
+    /// If another such waiter has only just had a probe, this one waits for the next heartbeat.
+    Unhurried,
+}
+
 /// Whether the objects lie where the mirror looks for them, as of the latest check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Prefix {
@@ -78,9 +86,20 @@ impl Proof {
 
     /// Waits until the mirror holds what a read `wants`, with every write acknowledged before this call.
     pub async fn pass(&self, wants: Wants) -> Result<(), Unproven> {
+        self.pass_at(wants, Pace::AtOnce).await
+    }
+
+    /// The same, at a `pace` that the caller chooses.
+    pub async fn pass_at(&self, wants: Wants, pace: Pace) -> Result<(), Unproven> {
         let (release, released) = oneshot::channel();
-        self.barrier.lock().arrive(wants, release)?;
-        self.request_probe();
+        let can_wait = {
+            let mut barrier = self.barrier.lock();
+            barrier.arrive(wants, release)?;
+            pace == Pace::Unhurried && !barrier.grants_extra_probe()
+        };
+        if !can_wait {
+            self.request_probe();
+        }
         released.await.unwrap_or(Err(Unproven::Stale))
     }
 
@@ -124,7 +143,10 @@ impl Proof {
         if self.has_had_feed.load(Relaxed) && *self.prefix.borrow() != Prefix::Unchecked {
             self.barrier.lock().end_start();
         }
-        let expired = self.change(Barrier::tick);
+        let (expired, is_heartbeat_due) = self.change(|it| (it.tick(), it.is_heartbeat_due()));
+        if is_heartbeat_due {
+            self.request_probe();
+        }
         for (read, why) in expired {
             _ = read.send(Err(why));
         }

@@ -36,6 +36,8 @@ pub const REPLAY_TIMEOUT: Duration = Duration::from_secs(2);
 pub const HOMECOMING_INTERVAL: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
 /// How often it checks its connections to the members that it is not using.
 pub const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
+/// How often such a check sends etcd a call.
+pub const ETCD_GREETING_INTERVAL: Duration = Duration::from_secs(1);
 /// How often it reads the cluster's members. One of them must outlast the next change.
 pub const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -11,8 +11,8 @@ use tokio::time::{Instant, MissedTickBehavior};
 use crate::index::Index;
 use crate::restores::WitnessLocation;
 use crate::slices::Slices;
-use crate::ticks::{TICK, TickCounter, Ticks};
-use crate::timing::{HEARTBEAT, HOMECOMING_INTERVAL, ROSTER_INTERVAL};
+use crate::ticks::{TICK, TickCounter};
+use crate::timing::{HOMECOMING_INTERVAL, ROSTER_INTERVAL};
 use crate::upstream::Upstream;
 use crate::{Era, Mirror};
 
@@ -102,13 +102,9 @@ async fn learn_members(upstream: Arc<Upstream>) -> anyhow::Error {
 async fn keep_time(upstream: Arc<Upstream>, slices: Arc<Slices>) -> anyhow::Error {
     let mut ticker = tokio::time::interval(TICK);
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut now, mut counter): (Ticks, _) = (0, TickCounter::default());
+    let mut counter = TickCounter::default();
     loop {
         ticker.tick().await;
-        now += 1;
-        if now.is_multiple_of(HEARTBEAT) {
-            upstream.proof.request_probe();
-        }
         (0..counter.wake(Instant::now())).for_each(|_| upstream.proof.tick());
         let live_bytes = upstream.live_bytes(&upstream.history.view());
         slices.with(|table| table.tick(upstream.settings.slice_limit(live_bytes)));

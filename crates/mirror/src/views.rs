@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::barrier::{Unproven, Wants};
 use crate::index::{View, foreign_topic, group_of};
-use crate::proof::Prefix;
+use crate::proof::{Pace, Prefix};
 use crate::selection::watch_topic;
 use crate::slices::{Lease, Refusal, Want, slice_of};
 use crate::source::Age;
@@ -29,6 +29,16 @@ impl Mirror {
     /// Waits for a view that meets `need` and holds every write acknowledged before this call.
     pub async fn fresh_view(&self, need: Need) -> Result<Arc<View>, Unproven> {
         self.view(need, Age::Fresh).await
+    }
+
+    /// The proof of [`Mirror::fresh_view`], for a health check. A probe costs etcd a round among its
+    /// members, so frequent checks wait for one that is sent anyway.
+    pub async fn prove_for_check(&self) -> Result<(), Unproven> {
+        let pace = match self.store_kind().is_etcd() {
+            true => Pace::Unhurried,
+            false => Pace::AtOnce,
+        };
+        (self.view_at(Wants::Window, Age::Fresh, pace).await).map(drop)
     }
 
     /// A view of the store's present history that meets `need`, however stale. It waits only for
@@ -188,14 +198,20 @@ impl Mirror {
     }
 
     pub(crate) async fn own_view(&self, wants: Wants, age: Age) -> Result<Arc<View>, Unproven> {
+        self.view_at(wants, age, Pace::AtOnce).await
+    }
+
+    async fn view_at(&self, wants: Wants, age: Age, pace: Pace) -> Result<Arc<View>, Unproven> {
         let holding = (age == Age::Any).then(|| self.upstream.proof.holding());
         let proof = async {
             if holding.is_some_and(|holding| holding.meets(wants)) {
                 return Ok(());
             }
             let arrived = Instant::now();
-            let outcome = self.upstream.proof.pass(wants).await;
-            (self.metrics().barrier_wait).observe(arrived.elapsed().as_secs_f64());
+            let outcome = self.upstream.proof.pass_at(wants, pace).await;
+            if pace == Pace::AtOnce {
+                (self.metrics().barrier_wait).observe(arrived.elapsed().as_secs_f64());
+            }
             outcome
         };
         let is_settled = || *self.upstream.proof.prefix.borrow() == Prefix::Right;

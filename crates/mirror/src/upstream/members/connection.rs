@@ -14,7 +14,7 @@ use tidemark_proto::etcdserverpb::{
 };
 use tidemark_proto::tidemark::v1::barrier_client::BarrierClient;
 use tidemark_proto::tidemark::v1::{ProbeRequest, ProbeResponse};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 
@@ -22,7 +22,7 @@ use super::roster::Roster;
 use super::sentinel::Sentinel;
 use super::version::check_version;
 use crate::Era;
-use crate::timing::PROBE_TIMEOUT;
+use crate::timing::{ETCD_GREETING_INTERVAL, PROBE_TIMEOUT};
 use crate::upstream::absent_key;
 use crate::upstream::retry::Patience;
 use crate::upstream::unsuitable::{Unsuitable, check_members, check_release};
@@ -76,6 +76,8 @@ pub struct Connection {
     /// Only a server that lacks the probe has one.
     sentinel: Mutex<Option<Sentinel>>,
     has_broken: AtomicBool,
+    /// When [`Connection::has_ended`] last asked etcd.
+    last_check: Mutex<Instant>,
 }
 
 impl Connection {
@@ -121,6 +123,7 @@ impl Connection {
             keys: keys.clone(),
             sentinel: Mutex::new(sentinel),
             has_broken: false.into(),
+            last_check: Mutex::new(Instant::now()),
         })
     }
 
@@ -130,6 +133,14 @@ impl Connection {
 
     /// Whether it is broken, and not just slow.
     pub async fn has_ended(&self) -> bool {
+        // A sentinel shows all but a host that was replaced without a reset, and costs etcd nothing.
+        if self.lacks_probe {
+            let mut last_check = self.last_check.lock();
+            if last_check.elapsed() < ETCD_GREETING_INTERVAL {
+                return self.is_known_to_be_broken();
+            }
+            *last_check = Instant::now();
+        }
         let answer = timeout(PROBE_TIMEOUT, greet(&self.channel, &self.keys)).await;
         answer.is_ok_and(|it| self.unless_broken(it).is_err_and(|it| is_broken(&it)))
     }
