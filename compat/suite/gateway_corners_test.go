@@ -31,6 +31,17 @@ func TestGatewayAnswersAnInformersRelistFromMemoryAfterARestart(t *testing.T) {
 	assert.Empty(t, exact["items"], "with a limit it is exact")
 }
 
+// Every kubelet gets its lease once. To follow leases for that would bring every heartbeat to every cache.
+func TestGatewayDoesNotFollowLeasesForAGet(t *testing.T) {
+	z, _ := startShown(t)
+	leases := "/apis/coordination.k8s.io/v1/namespaces/default/leases"
+	z.write("POST", leases, `{"metadata":{"name":"node"}}`)
+	z.expectFromMemory("/api/v1/namespaces/default")
+	_, isFromMemory := z.answerOf(z.cache + leases + "/node")
+	assert.False(t, isFromMemory)
+	z.expectFromMemory(leases, leases+"/node")
+}
+
 // A newer kube-apiserver's fields cannot be written as JSON here, and neither can the year 10000.
 func TestGatewayPassesOnAWatchFromTheEventThatItCannotConvert(t *testing.T) {
 	z, _ := startShown(t)

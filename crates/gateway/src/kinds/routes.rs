@@ -30,6 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const SETTLING_PATIENCE: Duration = Duration::from_secs(3);
 /// Even in a fleet that resumes, a few nodes list again. More than this many are a fleet that lists.
 const MAX_UNLISTED_READS: usize = 100;
+const LEASES: &str = "leases.coordination.k8s.io";
 /// How often a wait for a survey or for a note looks whether it is over.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -265,6 +266,9 @@ impl Routes {
         }
         match &entry.reason {
             Reason::Shown => {}
+            // Whoever gets a lease is about to write it. To follow leases for that would have kube-apiserver
+            // send every node's heartbeats to every cache.
+            Reason::Unused if read.verb == Verb::Get && name.0 == LEASES => return NEVER_OURS,
             Reason::Unused | Reason::Checking => return None,
             Reason::StillChecking => return Some(Route::Undecided),
             _ => {
