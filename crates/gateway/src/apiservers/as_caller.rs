@@ -107,14 +107,28 @@ impl AsCaller<'_> {
         let body = Replayable::new(body);
         let mut order = Vec::from_iter(servers.in_turn());
         // The one that owes the fewest answers comes first, so a frozen one soon gets no more.
-        order.sort_by_cached_key(|it| (!it.is_ready.load(Relaxed), it.unanswered.load(Relaxed)));
+        order.sort_by_cached_key(|it| {
+            let is_silent = *it.is_silent.borrow();
+            (
+                !it.is_ready.load(Relaxed),
+                is_silent,
+                it.unanswered.load(Relaxed),
+            )
+        });
         let (mut failure, mut failures, mut turned_away) = (String::new(), 0, 0);
         while failures < order.len() + EXTRA_ATTEMPTS
             && turned_away < MAX_TURNED_AWAY
             && let Some(body) = body.replay()
         {
             let server = order[failures % order.len()];
-            let Failed { why, progress } = match self.attempt(servers, server, body).await {
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.attempt(servers, server, body) => outcome,
+                () = servers.falls_silent(server), if self.is_repeatable => {
+                    Err(Failed::unanswered(&server.url))
+                }
+            };
+            let Failed { why, progress } = match outcome {
                 Ok(sent) => return self.screen(server, sent).await,
                 Err(failed) => failed,
             };

@@ -8,7 +8,7 @@ use http::header::{AUTHORIZATION, STRICT_TRANSPORT_SECURITY};
 use http::uri::PathAndQuery;
 use http::{HeaderValue, StatusCode, Uri};
 use serde_json::Value;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::server::{exchange, own_message};
 use super::{ApiServers, Connection, JSON, Lane, Query, Server, ServerReport};
@@ -23,6 +23,8 @@ const FROM_ETCD: Query = Query::get("/apis/apiregistration.k8s.io/v1/apiservices
 /// How long the readiness of a connection's process counts.
 const READINESS_LIFETIME: Duration = Duration::from_secs(1);
 pub(super) const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A check that takes longer than this also asks something that needs neither etcd nor a turn.
+const SIGN_OF_LIFE_DELAY: Duration = Duration::from_millis(250);
 /// As long as it takes for a lost ping to end an HTTP/2 connection.
 const MAX_SILENCE: Duration = Duration::from_secs(15);
 
@@ -143,10 +145,24 @@ pub(super) async fn check(server: &Server) -> (ServerReport, Reach) {
             false => server.connection(Lane::FrontProxy).await.map(drop),
         }
     };
+    let mut has_answered = false;
+    let listening = async {
+        sleep(SIGN_OF_LIFE_DELAY).await;
+        has_answered = server.ask(READYZ_BUT_FOR_ETCD).await.is_ok();
+        std::future::pending().await
+    };
+    let asking = async {
+        tokio::select! {
+            version = asking => version,
+            never = listening => never,
+        }
+    };
     let (version, front_proxy) = tokio::join!(
         timeout(CHECK_TIMEOUT, asking),
         timeout(CHECK_TIMEOUT, dialing)
     );
+    let is_silent = version.is_err() && !has_answered;
+    (server.is_silent).send_if_modified(|was| std::mem::replace(was, is_silent) || is_silent);
     // Its address is a balancer's, and no kind depends on one process. The next dial may find a better one.
     if is_api_only && !matches!(version, Ok(Ok(_))) {
         server.retire_own_connections();

@@ -142,12 +142,14 @@ impl ApiServers {
     }
 
     /// All servers, in the order in which one request should try them. The ready ones take turns
-    /// at being first. The others come last, since an unready server may still answer.
+    /// at being first. The others come last, since an unready server may still answer, and the
+    /// silent ones last of all.
     pub fn in_turn(&self) -> impl Iterator<Item = &Server> {
-        let (mut ready, unready): (Vec<_>, Vec<_>) =
+        let (mut ready, mut unready): (Vec<_>, Vec<_>) =
             (self.servers.iter()).partition(|server| server.is_ready.load(Relaxed));
         let first = self.turn.fetch_add(1, Relaxed) % ready.len().max(1);
         ready.rotate_left(first);
+        unready.sort_by_cached_key(|server| *server.is_silent.borrow());
         ready.into_iter().chain(unready)
     }
 
@@ -210,6 +212,7 @@ impl ApiServers {
                 () = self.fails_its_check(server), if server.is_ready.load(Relaxed) => {
                     Err(anyhow!("{} has stopped answering", server.url))
                 }
+                () = self.falls_silent(server) => Err(anyhow!("{} does not answer", server.url)),
             };
             match answer {
                 Ok(answer) => return Ok(answer),
@@ -224,6 +227,21 @@ impl ApiServers {
         while server.is_ready.load(Relaxed) || self.is_none_ready() {
             sleep(CHECK_INTERVAL_WHILE_DOWN).await;
         }
+    }
+
+    /// Whether `server` is silent, while another answers. When a machine is lost with a member of etcd,
+    /// the other servers fail their `/readyz` now and then, so there may be no ready one.
+    fn is_alone_in_silence(&self, server: &Server) -> bool {
+        let answers =
+            |other: &Server| !*other.is_silent.borrow() && *other.reach.lock() != Reach::Gone;
+        let is_silent = *server.is_silent.borrow();
+        is_silent && self.all().any(answers)
+    }
+
+    /// Returns once that holds, after a check of `server` that has ended since this call.
+    async fn falls_silent(&self, server: &Server) {
+        let mut silence = server.is_silent.subscribe();
+        while silence.changed().await.is_ok() && !self.is_alone_in_silence(server) {}
     }
 
     /// One ready server of each release, by release.

@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::bail;
 use http::Response;
 use hyper::body::Incoming;
-use tokio::time::sleep;
+use tidemark_net::next_beat;
+use tokio::time::sleep_until;
 
 use super::process::Process;
 use super::server::read_whole;
@@ -73,20 +74,27 @@ impl Pinned {
         .await
     }
 
-    /// Whether its server is not ready, while another is.
+    /// Whether its server is not ready while another is, or silent while another is not.
     pub fn has_a_better(&self) -> bool {
         let is_ready = |server: &Server| server.is_ready.load(Relaxed);
         !is_ready(self.server()) && self.servers.servers.iter().any(is_ready)
+            || self.servers.is_alone_in_silence(self.server())
     }
 
     /// Returns once requests cannot reach the process, because only others answer at its address. One
     /// that is shutting down keeps its open watches for a minute after that.
     pub async fn has_left_its_address(&self) {
         let dials_since = || self.server().dials_since(&self.process);
-        // While a connection to it takes requests, this dials nothing.
-        while dials_since() == Some(0) || self.connection().await.is_ok() || dials_since().is_some()
-        {
-            sleep(POLL_INTERVAL).await;
+        loop {
+            let next_dial = self.server().has_dialed.notified();
+            if dials_since() == Some(0) {
+                next_dial.await;
+            // While a connection to it takes requests, this dials nothing.
+            } else if self.connection().await.is_ok() || dials_since().is_some() {
+                sleep_until(next_beat(POLL_INTERVAL)).await;
+            } else {
+                return;
+            }
         }
     }
 

@@ -24,6 +24,7 @@ use scopeguard::ScopeGuard;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tidemark_net::{Io, Security};
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_util::sync::CancellationToken;
@@ -61,6 +62,8 @@ pub struct Server {
     pub authority: Authority,
     /// Whether it passed its latest check, and has not failed a connection since.
     pub is_ready: AtomicBool,
+    /// Whether its latest check got no answer at all. One that is only busy, or waits for etcd, gives some.
+    pub(super) is_silent: watch::Sender<bool>,
     pub(super) reach: Mutex<Reach>,
     /// When a check last found that it answers.
     pub(super) last_heard: Mutex<Instant>,
@@ -73,6 +76,8 @@ pub struct Server {
     named_authorities: Arc<NamedAuthorities>,
     /// Where our own latest dials have led, newest first.
     reached: Mutex<VecDeque<Process>>,
+    /// Notified after each of those dials.
+    pub(super) has_dialed: Notify,
     /// How many dials have led to a process that was not in `reached`.
     pub(super) processes_met: AtomicUsize,
     /// By lane.
@@ -112,16 +117,15 @@ pub struct Connection {
     abandoned: AtomicUsize,
     /// How many streams it may carry. The server can ask for fewer than we would use.
     max_streams: Arc<AtomicUsize>,
+    has_ended: CancellationToken,
     lane: Lane,
     pub(super) credentials: Arc<Credentials>,
 }
 
 impl Connection {
-    /// Returns soon after it has ended, as it does when a ping goes unanswered.
+    /// Returns once it has ended, as it does when a ping goes unanswered.
     pub async fn closed(&self) {
-        while !self.sender.is_closed() {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-        }
+        self.has_ended.cancelled().await;
     }
 
     /// `credentials` are the newest, and kube-apiserver checks their expiry at every request.
@@ -218,6 +222,7 @@ impl Server {
             url: format!("https://{authority}"),
             authority: authority.parse()?,
             is_ready: AtomicBool::new(false),
+            is_silent: watch::Sender::new(false),
             reach: Mutex::new(Reach::Up),
             last_heard: Mutex::new(Instant::now()),
             transport_security: ArcSwapOption::empty(),
@@ -226,6 +231,7 @@ impl Server {
             tls_end: None,
             named_authorities,
             reached: Mutex::default(),
+            has_dialed: Notify::new(),
             processes_met: AtomicUsize::new(0),
             pools: Default::default(),
             exclusive: Mutex::default(),
@@ -422,7 +428,13 @@ impl Server {
         let (stream, named) = self.open(&credentials, lane, b"h2").await?;
         let max_streams = Arc::new(AtomicUsize::new(STREAMS_PER_CONNECTION));
         let limit = max_streams.clone();
-        let note_limit = move |named| limit.store(STREAMS_PER_CONNECTION.min(named), Relaxed);
+        let has_ended = CancellationToken::new();
+        let end = has_ended.clone().drop_guard();
+        // It is dropped together with the part that takes requests.
+        let note_limit = move |named| {
+            _ = &end;
+            limit.store(STREAMS_PER_CONNECTION.min(named), Relaxed);
+        };
         let sender = start_http2(stream, note_limit).await?;
         let identity_headers = match lane {
             Lane::FrontProxy => Some(IdentityHeaders::learn(self, &sender).await?),
@@ -445,6 +457,7 @@ impl Server {
             }
             reached.truncate(REMEMBERED_DIALS - 1);
             reached.push_front(process.clone());
+            self.has_dialed.notify_waiters();
         }
         // Only now is the other end known to be a kube-apiserver.
         if let Some(named) = named {
@@ -459,6 +472,7 @@ impl Server {
             max_streams,
             abandoned: AtomicUsize::new(0),
             identity_headers,
+            has_ended,
             lane,
             credentials,
         }))

@@ -14,15 +14,15 @@ use std::time::Duration;
 use anyhow::bail;
 use futures::future::join_all;
 use parking_lot::RwLock;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::hidden_flags;
 use super::service_accounts::{KEYS_PATH, Verifier};
 use crate::Authorizer;
 use crate::apiservers::{ApiServers, Connection, Lane, Query, Server};
 
-/// How soon a closed connection is replaced. Reads are reviewed in between.
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A closed connection is replaced at once, since reads are reviewed in between, but no more often than this.
+const LEAST_DIAL_PAUSE: Duration = Duration::from_millis(20);
 const RETRY: Duration = Duration::from_millis(200);
 /// Each new connection shows which process answers now, and which client authorities it trusts.
 const DIAL_INTERVAL: Duration = Duration::from_secs(2);
@@ -196,9 +196,9 @@ impl Authorizers {
                 }
             };
             self.enter(server, finding.clone());
-            while finding.holds() && finding.reached.elapsed() < DIAL_INTERVAL {
-                sleep(POLL_INTERVAL).await;
-            }
+            let next_dial = finding.reached + DIAL_INTERVAL;
+            let closed = timeout_at(next_dial, finding.connection.closed());
+            _ = tokio::join!(closed, sleep(LEAST_DIAL_PAUSE));
         }
     }
 
