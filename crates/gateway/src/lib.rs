@@ -47,7 +47,7 @@ pub use fallback::WATCHES_OUTLAST_STORE;
 pub use floor::FloorNote;
 pub use flow_control::Seat;
 pub use gateway::{Gateway, Report, Withdrawn};
-pub use kinds::{KindReport, LongPast, Way};
+pub use kinds::{KindReport, LongPast, Standbys, Way};
 pub use memory::{
     HistoryEnded, Kind, KindFailing, KindName, Memory, OwnToken, Position, State, early_prefixes,
 };

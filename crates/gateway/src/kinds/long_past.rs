@@ -77,7 +77,7 @@ impl LongPast {
     }
 
     /// The archive at one of the servers, if its process has the defaults and the etcd of the followed one.
-    async fn alike(&self, position: usize) -> Option<KindArchive> {
+    pub(super) async fn alike(&self, position: usize) -> Option<KindArchive> {
         let Shared {
             servers, defaults, ..
         } = &*self.shared;

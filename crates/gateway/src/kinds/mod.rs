@@ -19,6 +19,7 @@ mod reflector;
 mod routes;
 mod schema;
 mod sharding;
+mod standbys;
 mod supplier;
 mod upgrade;
 mod wire;
@@ -31,9 +32,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde_json::Value;
+use tidemark_net::next_beat;
 use tidemark_net::threads::run_apart;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::defaults::KnownDefaults;
@@ -46,6 +48,7 @@ use self::reflector::Reflector;
 pub use self::reflector::{ApiOnly, current_revision};
 pub use self::routes::{KindReport, Route, Routes, Way};
 pub use self::sharding::Sharding;
+pub use self::standbys::Standbys;
 use self::supplier::{Since, Supplier};
 pub use self::wire::{Event, PROTOBUF, Wire, parse_event};
 use crate::apiservers::ApiServers;
@@ -57,7 +60,7 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(30);
 const SURVEY_RETRY: Duration = Duration::from_millis(200);
 /// How long reads are held while a ready kube-apiserver keeps failing the survey.
 const HOLD_WHILE_FAILING: Duration = Duration::from_secs(4);
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// kube-apiserver applies a changed definition a moment after storing it. One that takes longer than
 /// this [is late](late_servers) or [shows an older schema](schema), and is not listed from. If it is after all, it ends our watch
 /// once it has caught up. If the next list differs from the first, the kind's watchers are told to list again.
@@ -97,7 +100,7 @@ impl Shared {
                 .await;
         }
         loop {
-            sleep(POLL_INTERVAL).await;
+            sleep_until(next_beat(POLL_INTERVAL)).await;
             let Some(state) = self.memory.state() else {
                 continue;
             };

@@ -15,6 +15,7 @@ mod resumes;
 mod returned;
 mod rights;
 mod second_tries;
+mod standbys;
 mod startup;
 mod watch_timeouts;
 mod world;

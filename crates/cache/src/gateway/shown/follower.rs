@@ -9,7 +9,9 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tidemark_gateway::{Ending, List, Loss, Showing, StoredDefinition, Supply, Unfetched, Version};
+use tidemark_gateway::{
+    Ending, List, Loss, Showing, Standbys, StoredDefinition, Supply, Unfetched, Version,
+};
 use tidemark_history::{Cursor, Flow, History, KeyRange, Revision, Topic};
 use tidemark_kube::Expiry;
 use tidemark_mirror::source::Age;
@@ -29,6 +31,7 @@ use super::matcher::{
 use super::past::{self, Past, Sources, Tally, Witness};
 use super::recall::recall;
 use super::replayer::Replayer;
+use super::second_watch::SecondWatch;
 use super::upgrade::Build;
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
 use crate::gateway::ages::Ages;
@@ -63,6 +66,7 @@ struct Follower {
     /// How many fetches have failed since the last tick. A server that is away is not asked without end.
     failed_fetches: usize,
     fetches: FuturesUnordered<BoxFuture<'static, (Want, Result<Version, Unfetched>)>>,
+    second_watch: SecondWatch,
     admitting: Option<BoxFuture<'static, Listed>>,
     looking_back: Option<BoxFuture<'static, Past>>,
     /// Only for a kind whose form follows from its stored bytes and the name of the defaults.
@@ -185,6 +189,8 @@ pub async fn follow(
         let key = own_keys.comparisons.clone() + &admitter.collection().resource();
         Comparisons::new(key, &defaults.name, view.identity, Revision(defined_at))
     });
+    let standbys = (is_comparable && !may_change_at_restart)
+        .then(|| Standbys::new(long_past.clone(), defaults.name.clone()));
     let replayer = is_comparable.then(|| Replayer {
         mirror: mirror.clone(),
         past: long_past,
@@ -219,6 +225,7 @@ pub async fn follow(
         held_ticks: None,
         failed_fetches: 0,
         fetches: FuturesUnordered::new(),
+        second_watch: SecondWatch::new(standbys),
         admitting: None,
         looking_back: None,
         comparisons,
@@ -250,10 +257,12 @@ pub async fn follow(
         .map(|early| follower.sources.clone().finish(early, start).boxed());
     let packing = run_pooled(tidemark_kv::keep_packed(follower.shown.history.clone()));
     let give_up = follower.shown.give_up.clone();
+    let looking = follower.second_watch.keep_looking();
     let ending = tokio::select! {
         Err(ending) = follower.run(&mut showings, news) => ending,
         () = give_up.cancelled() => Ending::Broken,
         never = packing => match never {},
+        never = looking => match never {},
     };
     if matches!(ending, Ending::Broken | Ending::Redefined) {
         let resource = follower.sources.admitter.collection().resource();
@@ -301,6 +310,7 @@ impl Follower {
             tokio::select! {
                 // The supply ends just before this task is stopped, and that is no reason for a 410.
                 Some(showing) = showings.recv() => news.push(showing),
+                version = self.second_watch.next() => self.matcher.take_version(version),
                 () = self.cursor.ready(), if self.held_ticks.is_none() => {}
                 () = definition::confirmation(&mut self.definition) => {}
                 () = self.shown.nudge.notified() => {}
@@ -313,7 +323,10 @@ impl Follower {
                     recalled.into_iter().for_each(|listed| self.matcher.take_list(listed));
                 }
                 past = outcome(&mut self.looking_back) => self.take_past(past),
-                _ = ticks.tick() => self.tick()?,
+                _ = ticks.tick() => {
+                    ticks.reset_at(tidemark_net::next_beat(TICK));
+                    self.tick()?;
+                }
             }
             tokio::task::coop::consume_budget().await;
         }
@@ -393,6 +406,7 @@ impl Follower {
                 self.matcher.check_gap()?;
             }
             Showing::Written(version) | Showing::Deleted(version) => {
+                self.second_watch.note_first(&version);
                 self.matcher.take_event(version)
             }
             Showing::Listed(list) => (self.early_list, self.refused_since) = (Some(list), None),
@@ -509,7 +523,8 @@ impl Follower {
                 break;
             }
             for want in wants.into_iter().flatten() {
-                let sources = self.sources.clone();
+                let mut sources = self.sources.clone();
+                sources.archive = self.second_watch.archive().unwrap_or(sources.archive);
                 self.fetches.push(Box::pin(async move {
                     let fetched = sources.fetch(&want.key, want.at).await;
                     (want, fetched)
@@ -570,6 +585,8 @@ impl Follower {
             return Err(Ending::Broken);
         }
         self.matcher.tick()?;
+        let head = self.matcher.draft().revision();
+        self.second_watch.tick(head, self.matcher.last_pending());
         let limit = self.settings.window_limit(self.matcher.stored().bytes());
         if let Some(comparisons) = &mut self.comparisons {
             comparisons.tick(&self.matcher, &self.shown.mirror);

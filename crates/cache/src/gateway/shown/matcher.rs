@@ -212,6 +212,11 @@ impl Matcher {
         self.stalled_ticks
     }
 
+    /// The revision of the newest change that the history has yet to take.
+    pub fn last_pending(&self) -> Option<Revision> {
+        self.pending.back().map(|event| event.revision)
+    }
+
     /// How many events the history has yet to take: those after its head, and those before its floor.
     pub fn backlog(&self) -> (usize, usize) {
         (self.pending.len(), self.past.len())
@@ -319,7 +324,7 @@ impl Matcher {
     }
 
     /// Takes a version or a deletion that may be of use.
-    fn take_version(&mut self, version: Version) {
+    pub fn take_version(&mut self, version: Version) {
         let id = (Revision(version.revision), self.admitter.key(&version));
         let view = self.draft();
         if id.0 > view.revision() || !view.has_state || !self.past.is_empty() {

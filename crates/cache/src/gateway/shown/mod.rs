@@ -19,6 +19,7 @@ mod replayed;
 mod replayer;
 #[cfg(test)]
 mod resume_tests;
+mod second_watch;
 #[cfg(test)]
 mod tests;
 mod upgrade;
