@@ -80,6 +80,7 @@ func (s *storm) readAsAdministrator(scenario string) (stop func()) {
 		reading.Wait()
 		for _, name := range []string{"gets", "lists"} {
 			slices.Sort(seconds[name])
+			s.tracer.noteRequests("an administrator's "+name, seconds[name])
 			s.record(scenario+": administrator's "+name+", p50 last, s", "%.2f %.2f", quantile(seconds[name], 0.5), quantile(seconds[name], 1))
 		}
 	}

@@ -37,7 +37,7 @@ func nodes(args []string, figures *table) {
 	figures.title = fmt.Sprintf("%s, %d services, %d watches a node, on %s", &f.workload, f.services, unmounted+f.MountsPerNode, f.store)
 	for _, route := range f.routes {
 		harness.Script(func(t harness.T) {
-			s := &storm{T: t, workload: &f.workload, record: figures.column(route), noteRestart: figures.noter(route)}
+			s := &storm{T: t, workload: &f.workload, record: figures.column(route), noteRestart: figures.noter(route), tracer: tracer{dir: f.traces}}
 			s.setUp(f, route)
 			isCapped := false
 			s.onceInSync = func() {

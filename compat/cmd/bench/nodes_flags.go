@@ -18,7 +18,7 @@ type nodesFlags struct {
 	etcds, apiServers, caches           int
 	nodesPerAddress                     int
 	etcdMBPerSecond                     float64
-	listen, layout                      string
+	listen, layout, traces              string
 	hasSlowCache                        bool
 	addOn, restarted, store, proxyShows string
 	writer                              string
@@ -32,6 +32,7 @@ func parseNodesFlags(args []string, figures *table) *nodesFlags {
 	flags.Float64Var(&f.sliceWritesPerSecond, "slice-writes", 2, "writes of endpoint slices a second")
 	flags.StringVar(&f.listen, "listen", "", "HOST:PORT at which to wait for workers on other machines, instead of starting them here")
 	flags.StringVar(&f.layout, "layout", "", "the directory that `compat/bench layout` wrote, if the servers run on other machines")
+	flags.StringVar(&f.traces, "traces", "", "a directory for how each client came to be fresh in each restart, which scripts/fleet-table reads")
 	flags.IntVar(&f.etcds, "etcds", 3, "members of the store")
 	flags.IntVar(&f.apiServers, "apiservers", 3, "kube-apiservers")
 	flags.IntVar(&f.caches, "caches", 3, "caches")

@@ -35,6 +35,7 @@ type storm struct {
 	pods, endpointSlices *fleet.Writer
 	record               recorder
 	noteRestart          func(scenario string, start time.Time, seconds map[string][]float64)
+	tracer               tracer
 	// administrator, if set, reads while the fleet comes back.
 	administrator *rest.Config
 	// plane and the rest are set only for a real control plane. etcds are the stores if those are etcd.

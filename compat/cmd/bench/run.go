@@ -73,6 +73,7 @@ func (r run) end(stopped, start, fresh time.Time) {
 	r.record(r.scenario+": write p99 from the kill on, ms", "%.0f", quantile(millisecondsSince(stopped, writes), 0.99))
 	r.record(r.scenario+": writes from the start on, p99 last, ms", "%.0f %.0f", quantile(sinceStart, 0.99), quantile(sinceStart, 1))
 	log.Print("the slowest write of each second, ms: ", slowestBySecond(start, writes))
+	r.saveTrace(start, writes)
 	if r.pods.Delegate != nil {
 		r.recordPile(r.scenario, start, writes)
 	}

@@ -15,6 +15,12 @@ const provenAfter = time.Second
 // acknowledged before it asked for that watch. It returns false if that had not happened by now,
 // up to which moment the ledger must be complete.
 func (r *Reader) FreshAt(start, now time.Time) (time.Time, bool) {
+	_, at, isFresh := r.freshWatch(start, now)
+	return at, isFresh
+}
+
+// freshWatch is FreshAt, and also returns the watch.
+func (r *Reader) freshWatch(start, now time.Time) (watch, time.Time, bool) {
 	var watches []watch
 	var deliveries []delivery
 	r.note(func() { watches, deliveries = slices.Clone(r.watches), r.deliveries })
@@ -26,10 +32,10 @@ func (r *Reader) FreshAt(start, now time.Time) (time.Time, bool) {
 			continue
 		}
 		if at, reached := r.reached(w, deliveries); reached && at.Before(w.ended) {
-			return at, true
+			return w, at, true
 		}
 	}
-	return time.Time{}, false
+	return watch{}, time.Time{}, false
 }
 
 // BackAt is the first moment from start on at which the reader had a request under way. Until then it was

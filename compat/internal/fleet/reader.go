@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -34,7 +35,11 @@ type watch struct {
 }
 
 // attempt is one request, from before its dial until its answer began or it failed.
-type attempt struct{ began, ended time.Time }
+type attempt struct {
+	began, ended time.Time
+	// asked is when it left, and zero if it never did.
+	asked time.Time
+}
 
 // Reader is one informer with default settings, and a record of all that it did.
 type Reader struct {
@@ -96,14 +101,14 @@ func (o observer) RoundTrip(request *http.Request) (*http.Response, error) {
 		return o.next.RoundTrip(request)
 	}
 	began := time.Now()
-	asked := began
+	var asked time.Time
 	var from net.Addr
 	trace := &httptrace.ClientTrace{
 		GotConn:      func(info httptrace.GotConnInfo) { r.note(func() { from = info.Conn.LocalAddr() }) },
 		WroteHeaders: func() { r.note(func() { asked = time.Now() }) },
 	}
 	response, err := o.next.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
-	r.note(func() { r.attempts = append(r.attempts, attempt{began, time.Now()}) })
+	r.note(func() { r.attempts = append(r.attempts, attempt{began, time.Now(), asked}) })
 	if err != nil || response.StatusCode != http.StatusOK {
 		return response, err
 	}
@@ -114,7 +119,7 @@ func (o observer) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 		if query.Has("watch") {
 			index := len(r.watches)
-			r.watches = append(r.watches, watch{asked: asked, opened: time.Now(), from: from})
+			r.watches = append(r.watches, watch{asked: cmp.Or(asked, began), opened: time.Now(), from: from})
 			ended := sync.OnceFunc(func() { r.note(func() { r.watches[index].ended = time.Now() }) })
 			response.Body = observedBody{response.Body, ended}
 		}
