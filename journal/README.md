@@ -62,6 +62,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [one-replay](one-replay.md) | What a replay really costs kube-apiserver, and making it once for all caches |
 | [a-kind-that-lags](a-kind-that-lags.md) | Why a cache stalled after it left a busy kube-apiserver, and when a late kind makes a cache sick |
 | [comparisons-in-the-store](comparisons-in-the-store.md) | Starting a large kind with no list |
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size, phase by phase, beside the limit |
 | [kubernetes-at-full-size](kubernetes-at-full-size.md) | 8,000 and 20,000 stock nodes between machines, and the copy of etcd |
 | [api-only](api-only.md) | A barrier, resumes and an installation that need only the Kubernetes API |
 | [where-tls-ends](where-tls-ends.md) | With only the API, a balancer that ends TLS is noticed and refused |
