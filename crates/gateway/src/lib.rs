@@ -38,7 +38,7 @@ mod showing;
 mod visit;
 mod watch_timeout;
 
-pub use apiservers::{Reach, ServerReport};
+pub use apiservers::{Awaited, OtherCaches, Reach, ServerReport};
 pub use attributes::is_long_running;
 pub use audit::AuditLog;
 pub use body::holding;
@@ -57,7 +57,7 @@ pub use past::{Replay, replay};
 pub use reflection::{News, NotProven, Reflection, Upstream};
 pub use returned::mark_key;
 pub use showing::{
-    Archive, Change, Defaults, Ending, List, Loss, Recording, Replayed, Showing, StoredDefinition,
-    Supply, Unfetched, Version, WatchCache,
+    Archive, Change, Defaults, Ending, List, ListOffer, Loss, Recording, Replayed, Showing,
+    StoredDefinition, Supply, Unfetched, Version, WatchCache,
 };
 pub use watch_timeout::ServerTimeout;

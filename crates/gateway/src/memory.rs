@@ -6,8 +6,8 @@ use std::time::Duration;
 use axum::body::Body;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use http::Response;
 use http::request::Parts;
+use http::{HeaderMap, Response};
 use tidemark_kube::Expiry;
 use tidemark_net::{Identity, Peer};
 use tidemark_replica::Validity;
@@ -118,6 +118,17 @@ pub trait Memory: Send + Sync + 'static {
         kind: &KindName,
         request: &Parts,
     ) -> Response<Body>;
+
+    /// Answers another cache's question about a kind, without asking whether that is allowed. If it
+    /// `waits`, what is missing is fetched first. It fails with the reason why there is nothing to give.
+    async fn give_to_peer(
+        &self,
+        _kind: &KindName,
+        _waits: bool,
+        _question: &HeaderMap,
+    ) -> Result<Response<Body>, String> {
+        Err("the cache has no store".into())
+    }
 
     /// The kinds that the cache knows without a definition.
     fn built_in_kinds(&self) -> Vec<Kind>;

@@ -17,6 +17,8 @@ pub enum Refusal {
     NeedsToken,
     /// The caller may not see the cache's own metrics and status.
     Forbidden,
+    /// A request on the path for other caches is not allowed, for this reason.
+    NotForPeers(&'static str),
     /// The list was begun by a cache, and cannot go on as it began.
     ContinueExpired,
     /// The revision that it names cannot be served, for this reason. A watch is told so in an event.
@@ -75,6 +77,7 @@ impl fmt::Display for Refusal {
             Self::Forbidden => formatter.write_str(
                 "this path needs a client certificate, or a token that may get /metrics; for `tidemark top`, a certificate needs that right too",
             ),
+            Self::NotForPeers(why) => write!(formatter, "this path is for other caches: {why}"),
             Self::ContinueExpired => formatter
                 .write_str("the continue token can no longer be used; start a new list without it"),
             Self::Expired(why) => write!(formatter, "too old resource version: {why}"),
@@ -110,7 +113,7 @@ impl From<Refusal> for Response<Body> {
             Refusal::Unauthorized | Refusal::NeedsToken => {
                 (StatusCode::UNAUTHORIZED, "Unauthorized")
             }
-            Refusal::Forbidden => (StatusCode::FORBIDDEN, "Forbidden"),
+            Refusal::Forbidden | Refusal::NotForPeers(_) => (StatusCode::FORBIDDEN, "Forbidden"),
             Refusal::ContinueExpired | Refusal::Expired(_) => (StatusCode::GONE, "Expired"),
             Refusal::OutcomeUnknown(_) => (StatusCode::BAD_GATEWAY, "InternalError"),
             Refusal::BrokenBody => (StatusCode::BAD_REQUEST, "BadRequest"),

@@ -40,13 +40,23 @@ pub enum Showing {
     Written(Version),
     /// An object's last version, under the revision of its deletion.
     Deleted(Version),
-    /// The kind is large, so the list comes only if this is dropped. The cache answers instead if it
-    /// has found all the objects to have been shown before.
-    ListOffered(oneshot::Sender<()>),
+    /// The list comes only if this is dropped.
+    ListOffered(ListOffer),
     /// The list that was announced.
     Listed(List),
     /// Nothing more comes until the kind is located again.
     Lost(Loss),
+}
+
+/// A chance for the cache to spare kube-apiserver a list.
+#[derive(Debug)]
+pub struct ListOffer {
+    /// About how many objects it would have.
+    pub objects: u64,
+    /// The first list of a large kind is put off, and offered again when it is due.
+    pub is_put_off: bool,
+    /// The cache answers if it has the objects from elsewhere.
+    pub decline: oneshot::Sender<()>,
 }
 
 /// Why no kube-apiserver is showing a kind.
@@ -109,13 +119,8 @@ pub trait WatchCache: Send + Sync {
         None
     }
 
-    /// How many kube-apiservers its watches go to in turn.
+    /// How many kube-apiservers its watches go to. A replay opens as many at once.
     fn apiservers(&self) -> usize {
-        1
-    }
-
-    /// How many watches of one replay it can serve at once, each as fast as if it were alone.
-    fn watches_at_once(&self) -> i64 {
         1
     }
 }
@@ -149,6 +154,8 @@ pub struct Supply {
     pub archive: Arc<dyn Archive>,
     /// For a past with very many changes.
     pub long_past: crate::LongPast,
+    /// For what they have been shown already.
+    pub other_caches: crate::OtherCaches,
     /// A watcher at an earlier revision may hold objects as an earlier definition or earlier defaults
     /// showed them. It has to list again, as it would at kube-apiserver. The history begins once this
     /// is known, and all of it has these defaults. It stops before a [higher floor](crate::FloorNote).

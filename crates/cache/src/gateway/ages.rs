@@ -1,6 +1,7 @@
 //! Decides how far the window of one kind is trimmed.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tidemark_history::{History, Revision};
 use tidemark_mirror::{
@@ -30,12 +31,17 @@ pub struct Ages {
 impl Ages {
     /// Whether the kind now changes so fast that kube-apiserver drops its events early.
     pub fn outruns_watch_cache(&mut self, view: &View) -> bool {
-        let now = self.clock.now();
-        let is_old =
-            |(at, _): &&(Instant, Revision)| (now - *at).as_secs() as usize >= RATE_SECONDS;
-        let after = (self.heads.iter().rfind(is_old)).map_or(view.revision(), |(_, head)| *head);
+        let after = self.head_before(Duration::from_secs(RATE_SECONDS as u64));
+        let after = after.unwrap_or(view.revision());
         let events = view.events(after.max(view.floor), view.revision()).len();
         events * WATCH_CACHE_SECONDS > WATCH_CACHE_EVENTS * RATE_SECONDS
+    }
+
+    /// Where the head stood so long ago, if it has been followed for as long.
+    pub fn head_before(&mut self, age: Duration) -> Option<Revision> {
+        let now = self.clock.now();
+        let old = self.heads.iter().rfind(|(at, _)| now - *at >= age);
+        old.map(|(_, head)| *head)
     }
 
     /// Starts the window's age anew. A past that is on its way could not be joined to a trimmed window.
@@ -90,7 +96,7 @@ async fn a_past_that_came_late_is_kept_for_the_whole_age_of_the_window() {
         if ages.floor(&history, &settings, usize::MAX, &holds) < Revision(10) {
             kept_seconds += usize::from(tick % 4 == 0);
         }
-        tokio::time::sleep(std::time::Duration::from_millis(250)).await;
+        tokio::time::sleep(Duration::from_millis(250)).await;
     }
     assert_eq!(kept_seconds, 60);
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
-use http::Response;
 use http::header::ACCEPT;
 use http::request::Parts;
+use http::{HeaderMap, Response};
 use tidemark_gateway::{
     Ending, HistoryEnded, Kind, KindFailing, KindName, Memory, OwnToken, Position, Recording,
     ShownForms, State, Supply, early_prefixes, is_long_running,
@@ -28,7 +28,7 @@ use tokio::sync::watch;
 
 use super::defaults::{HeldDefaults, Keys};
 use super::own_keys;
-use super::shown::{Shown, Surroundings, follow};
+use super::shown::{Shown, Surroundings, follow, give};
 use crate::Cache;
 use crate::advance::is_single_change;
 use crate::http::error_event;
@@ -222,6 +222,18 @@ impl Memory for GatewayMemory {
             response.extensions_mut().insert(HistoryEnded);
         }
         response
+    }
+
+    async fn give_to_peer(
+        &self,
+        kind: &KindName,
+        waits: bool,
+        question: &HeaderMap,
+    ) -> Result<Response<Body>, String> {
+        let shown = self.cache.shown_kinds.get(kind);
+        let shown = shown.ok_or("the cache does not follow the kind")?;
+        let is_sick = || self.cache.shedding.sickness().is_some();
+        (give(shown, waits, question, is_sick).await).map_err(|why| format!("{why:#}"))
     }
 
     fn built_in_kinds(&self) -> Vec<Kind> {

@@ -45,6 +45,8 @@ pub use self::front_proxy::{FORBIDDEN_PATH, USUAL_PREFIX, remove_headers};
 pub use self::health::Reach;
 pub use self::kubeconfig::Kubeconfig;
 pub use self::named_authorities::{NamedAuthorities, Subjects};
+use self::other_cache::CacheConnections;
+pub use self::other_cache::{Awaited, OtherCaches, PEER_PATH};
 pub use self::pinned::Pinned;
 pub use self::process::Lineup;
 pub use self::server::{Answer, Connection, JSON, OUR_MARK, Query, Server};
@@ -86,6 +88,7 @@ pub struct ApiServers {
     files: Files,
     credentials: Arc<ArcSwap<Credentials>>,
     reload_failure: Mutex<Option<String>>,
+    cache_connections: CacheConnections,
 }
 
 impl ApiServers {
@@ -133,6 +136,7 @@ impl ApiServers {
             files,
             credentials,
             reload_failure: Mutex::default(),
+            cache_connections: CacheConnections::default(),
         })
     }
 

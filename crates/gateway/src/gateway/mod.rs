@@ -1,6 +1,7 @@
 //! The gateway's parts, its condition, and the entry of each request.
 
 mod dispatch;
+mod for_peers;
 mod metering;
 mod named_revision;
 mod old_forms;
@@ -22,7 +23,7 @@ use tidemark_net::{Peer, Security};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::apiservers::{ApiServers, ClientAuthorities, Reach, ServerReport, Spread};
+use crate::apiservers::{ApiServers, ClientAuthorities, PEER_PATH, Reach, ServerReport, Spread};
 use crate::attributes::{Attributes, Verb, option};
 use crate::audit::AuditLog;
 use crate::caller::Credential;
@@ -236,6 +237,9 @@ impl Gateway {
     /// Answers any request of the Kubernetes API.
     pub async fn respond(&self, peer: &Peer, request: Request<Body>) -> Response<Body> {
         let (request, body) = request.into_parts();
+        if let Some(list_path) = request.uri.path().strip_prefix(PEER_PATH) {
+            return Box::pin(self.respond_to_peer(peer, &request, list_path)).await;
+        }
         let watch = PassedWatch::of(&request);
         let read = Attributes::with_watch(&request, watch);
         let mut visit = Visit {

@@ -81,18 +81,23 @@ pub struct Conduct {
     pub is_large: bool,
 }
 
-/// Returns a revision that both `source` and the store have reached, and that server's conduct.
-pub async fn locate(
-    shared: &Shared,
-    kind: &Kind,
-    source: &Pinned,
-) -> Result<(i64, Conduct), Failure> {
-    let ((revision, mut conduct), refused) = tokio::try_join!(
+/// What one server has said about a kind.
+pub struct Location {
+    /// Both the server and the kind's etcd have reached it.
+    pub revision: i64,
+    /// About how many there are.
+    pub objects: u64,
+    pub conduct: Conduct,
+}
+
+/// Fails unless `source` keeps the kind in the store.
+pub async fn locate(shared: &Shared, kind: &Kind, source: &Pinned) -> Result<Location, Failure> {
+    let (mut location, refused) = tokio::try_join!(
         find_in_store(shared, kind, source),
         refused_fields(kind, source.server())
     )?;
-    conduct.refused_fields = refused;
-    Ok((revision, conduct))
+    location.conduct.refused_fields = refused;
+    Ok(location)
 }
 
 /// The same, but for what the server refuses.
@@ -100,12 +105,12 @@ pub async fn find_in_store(
     shared: &Shared,
     kind: &Kind,
     source: &Pinned,
-) -> Result<(i64, Conduct), Failure> {
+) -> Result<Location, Failure> {
     let store_revision = async || (shared.memory.store_revision().await).map_err(Failure::Unproven);
     let before = store_revision().await?;
-    let (revision, conduct) = first_object(kind, source).await?;
-    match (before..=store_revision().await?).contains(&revision) {
-        true => Ok((revision, conduct)),
+    let location = first_object(kind, source).await?;
+    match (before..=store_revision().await?).contains(&location.revision) {
+        true => Ok(location),
         false => Err(Failure::Found(Reason::Elsewhere)),
     }
 }
@@ -126,21 +131,25 @@ pub async fn confirm_override(shared: &Shared, kind: &Kind, source: &Pinned) -> 
 }
 
 /// Lists one object. That bears the current revision of the kind's etcd, even if the kind is empty.
-pub async fn first_object(kind: &Kind, source: &Pinned) -> Result<(i64, Conduct), Failure> {
+pub async fn first_object(kind: &Kind, source: &Pinned) -> Result<Location, Failure> {
     // With a limit and no selector, it is answered even while the server's own cache fills.
     let path = format!("{}?limit=1", kind.list_path(None));
     let (response, _connection) = source.open_stream(Query::get(&path, kind.accept())).await?;
     Failure::unless_ok(response.status(), "list", source.server())?;
     let warnings = Vec::from_iter(response.headers().get_all(WARNING).iter().cloned());
     let page = Wire::new(response).page().await.map_err(Failure::Refused)?;
-    let (revision, is_large) = (page.revision, page.remaining >= LARGE_KIND_OBJECTS);
+    let (revision, objects) = (page.revision, page.remaining);
     page.items().await?;
     let conduct = Conduct {
         warnings,
-        is_large,
+        is_large: objects >= LARGE_KIND_OBJECTS,
         ..Conduct::default()
     };
-    Ok((revision, conduct))
+    Ok(Location {
+        revision,
+        objects,
+        conduct,
+    })
 }
 
 async fn refuses_streamed_lists(kind: &Kind, server: &Server) -> anyhow::Result<bool> {

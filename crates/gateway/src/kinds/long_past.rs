@@ -1,36 +1,24 @@
-//! The sources of a past that is too costly for one kube-apiserver to replay for every cache.
+//! Spreads the replay of a long past over all kube-apiservers that show the kind alike.
 
-use std::io::Write;
-use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::ensure;
-use axum::body::Body;
-use flate2::write::MultiGzDecoder;
+use futures::StreamExt;
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt};
-use http::Response;
-use http::header::CONTENT_ENCODING;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::Shared;
 use super::archive::KindArchive;
 use super::location::find_in_store;
-use super::wire::Wire;
-use crate::apiservers::{Pinned, Query};
+use crate::apiservers::Pinned;
 use crate::showing::{Replayed, WatchCache};
 
 /// How long another kube-apiserver may take to name its defaults, and to show where it keeps the kind.
 const NAMING_PATIENCE: Duration = Duration::from_secs(1);
 /// Above that of any kube-apiserver, in events a second, so that each gets a watch.
 const UNTRIED_SPEED: f64 = 1e6;
-/// One core of the other cache compresses each.
-const WATCHES_AT_A_CACHE: i64 = 3;
-/// The other cache holds a watch for up to 25 s, while it gets the past itself.
-const CACHE_WATCH_SECONDS: u64 = 30;
 
 /// The ways to one kind's long past.
 #[derive(Clone)]
@@ -52,22 +40,6 @@ impl LongPast {
             past: self.clone(),
             loads: Arc::new(Mutex::new(loads.collect())),
         })
-    }
-
-    /// The cache at `address`, which must show the kind with the same defaults.
-    pub fn at_cache(&self, address: SocketAddr) -> Arc<dyn WatchCache> {
-        let (archive, oldest_accepted) = (self.archive.clone(), Arc::default());
-        Arc::new(OtherCache {
-            archive,
-            address,
-            oldest_accepted,
-            is_lost: Arc::default(),
-        })
-    }
-
-    /// The address at which other caches probably reach this machine.
-    pub async fn own_address(&self) -> Option<IpAddr> {
-        self.shared.servers.own_address().await
     }
 
     /// The name of the defaults of the process that is followed.
@@ -195,103 +167,4 @@ impl WatchCache for ApiServers {
         let all = self.past.shared.servers.all();
         all.filter(|it| it.is_ready.load(Relaxed)).count().max(1)
     }
-
-    fn watches_at_once(&self) -> i64 {
-        self.apiservers() as i64
-    }
-}
-
-#[derive(Clone)]
-struct OtherCache {
-    archive: Arc<KindArchive>,
-    address: SocketAddr,
-    oldest_accepted: Arc<AtomicI64>,
-    /// Whether a dial has failed. It is then not waited for again.
-    is_lost: Arc<AtomicBool>,
-}
-
-impl OtherCache {
-    async fn unless_lost<T>(
-        &self,
-        waiting: impl Future<Output = anyhow::Result<T>>,
-    ) -> anyhow::Result<T> {
-        let outcome = self
-            .archive
-            .servers
-            .while_cache_lives(self.address, waiting)
-            .await;
-        outcome
-            .flatten()
-            .inspect_err(|_| self.is_lost.store(true, Relaxed))
-    }
-
-    async fn open(&self, after: i64) -> anyhow::Result<Response<Body>> {
-        let KindArchive { kind, servers, .. } = &*self.archive;
-        let path = kind.watch_path(after, CACHE_WATCH_SECONDS) + "&allowWatchBookmarks=true";
-        ensure!(!self.is_lost.load(Relaxed), "it has stopped answering");
-        let opening = servers.open_at_cache(self.address, Query::get(&path, kind.accept()));
-        let response = self.unless_lost(opening).await?;
-        ensure!(
-            response.status().is_success(),
-            "a watch got {}",
-            response.status()
-        );
-        let is_gzip = response.headers().contains_key(CONTENT_ENCODING);
-        Ok(response
-            .map(Body::new)
-            .map(|body| if is_gzip { inflated(body) } else { body }))
-    }
-}
-
-impl WatchCache for OtherCache {
-    /// A cache takes in a revision whole, so it need not have reached any.
-    fn replay(&self, after: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
-        let cache = self.clone();
-        let replay = async_stream::stream! {
-            let response = match cache.open(after).await {
-                Ok(response) => response,
-                Err(why) => {
-                    tracing::info!(address = %cache.address, "cannot get the past from another cache: {why:#}");
-                    return;
-                }
-            };
-            // A kube-apiserver that it has forwarded the watch to may be inside a revision.
-            let is_its_own = response.headers().contains_key("tidemark-revision");
-            let mut wire = Wire::new(response);
-            while let Ok(Some(replayed)) = cache.unless_lost(wire.replayed().map(Ok)).await {
-                match replayed {
-                    Replayed::TooOld => cache.oldest_accepted.store(wire.oldest_accepted, Relaxed),
-                    _ if !is_its_own => return,
-                    _ => {}
-                }
-                yield replayed;
-            }
-        };
-        replay
-            .take_until(sleep(Duration::from_secs(CACHE_WATCH_SECONDS)))
-            .boxed()
-    }
-
-    /// A refusal that names no revision ends the replay, and leaves the rest to kube-apiserver.
-    fn oldest_accepted(&self) -> Option<i64> {
-        let named = self.oldest_accepted.load(Relaxed);
-        Some(if named > 0 { named } else { i64::MAX / 2 })
-    }
-
-    fn apiservers(&self) -> usize {
-        0
-    }
-
-    fn watches_at_once(&self) -> i64 {
-        WATCHES_AT_A_CACHE
-    }
-}
-
-fn inflated(gzip: Body) -> Body {
-    let mut decoder = MultiGzDecoder::new(Vec::new());
-    Body::from_stream(gzip.into_data_stream().map(move |chunk| {
-        decoder.write_all(&chunk?)?;
-        decoder.flush()?;
-        anyhow::Ok(std::mem::take(decoder.get_mut()))
-    }))
 }

@@ -23,17 +23,19 @@ use super::discovery::{SERVICES_PREFIX, service_name};
 use super::first_floor::first_floor;
 use super::late_servers::{self, is_late};
 use super::listing::list;
-use super::location::{Failure, confirm_override, locate, shares_prefix};
+use super::location::{Failure, Location, confirm_override, locate, shares_prefix};
 use super::reason::Reason;
 use super::schema::Shape;
 use super::upgrade;
 use super::wire::{Event, Wire};
 use super::{LongPast, Shared};
-use crate::apiservers::{Pinned, Query, Server};
+use crate::apiservers::{OtherCaches, Pinned, Query, Server};
 use crate::floor::{FloorNote, amend, fresh_state};
 use crate::memory::current_state;
 use crate::returned::{WHY_REFUSED, mark, mark_key, was_elsewhere};
-use crate::showing::{Defaults, Ending, Loss, Recording, Showing, StoredDefinition, Supply};
+use crate::showing::{
+    Defaults, Ending, ListOffer, Loss, Recording, Showing, StoredDefinition, Supply,
+};
 use crate::{Kind, State};
 
 /// A kube-apiserver needs seconds to get ready, so its return is noticed before it is.
@@ -189,6 +191,7 @@ impl Supplier {
                     archive: archive.clone(),
                     located: Arc::default(),
                 },
+                other_caches: OtherCaches::new(servers.clone(), &self.kind),
                 archive,
                 defined_at,
                 definition: self.definition.clone(),
@@ -398,7 +401,11 @@ impl Run<'_> {
         if let Ok(Err(found @ Failure::Found(_))) = checked {
             return Err(found);
         }
-        let (revision, conduct) = located??;
+        let Location {
+            revision,
+            objects,
+            conduct,
+        } = located??;
         checked??;
         let is_large = conduct.is_large;
         shared.routes.note_location(kind, revision, conduct);
@@ -415,12 +422,14 @@ impl Run<'_> {
             } else {
                 rand::random_range(LIST_DELAY_SECONDS)
             };
-            if is_large && self.is_list_declined().await {
+            if is_large && self.is_list_declined(objects, true).await {
                 shared.routes.wait_for_list(kind, Duration::ZERO).await;
             } else {
                 let delay = Duration::from_secs_f64(seconds);
                 shared.routes.wait_for_list(kind, delay).await;
-                self.list(&source).await?;
+                if !self.is_list_declined(objects, false).await {
+                    self.list(&source).await?;
+                }
             }
             shared.routes.note_objects(kind);
             std::future::pending::<Result<Infallible, Failure>>().await
@@ -549,8 +558,13 @@ impl Run<'_> {
         }
     }
 
-    async fn is_list_declined(&self) -> bool {
-        let (offer, declined) = oneshot::channel();
+    async fn is_list_declined(&self, objects: u64, is_put_off: bool) -> bool {
+        let (decline, declined) = oneshot::channel();
+        let offer = ListOffer {
+            objects,
+            is_put_off,
+            decline,
+        };
         self.show(Showing::ListOffered(offer)).await;
         declined.await.is_ok()
     }

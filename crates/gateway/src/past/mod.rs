@@ -80,7 +80,7 @@ pub async fn replay(
     through: i64,
     max_bytes: usize,
 ) -> Replay {
-    let count = ((through - after) / MIN_SEGMENT_REVISIONS).clamp(1, source.watches_at_once());
+    let count = ((through - after) / MIN_SEGMENT_REVISIONS).clamp(1, source.apiservers() as i64);
     let cut = |nth: i64| {
         after + (i128::from(through - after) * i128::from(nth) / i128::from(count)) as i64
     };

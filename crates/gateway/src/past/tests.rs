@@ -19,7 +19,7 @@ struct Model {
     forgotten: Mutex<usize>,
     forgets: usize,
     random: Mutex<SmallRng>,
-    watches_at_once: i64,
+    apiservers: usize,
     names_oldest: bool,
     /// Watches from before this revision are a hundred times slower.
     slow_below: i64,
@@ -44,7 +44,7 @@ impl Model {
             changes: changes.collect(),
             forgotten: forgotten.into(),
             forgets,
-            watches_at_once: random.random_range(1..5),
+            apiservers: random.random_range(1..5),
             names_oldest: forgets == 0 && random.random(),
             slow_below: random.random_range(0..HEAD),
             random: random.into(),
@@ -83,8 +83,8 @@ impl WatchCache for Model {
         (self.names_oldest).then(|| self.changes[*self.forgotten.lock()].version.revision - 1)
     }
 
-    fn watches_at_once(&self) -> i64 {
-        self.watches_at_once
+    fn apiservers(&self) -> usize {
+        self.apiservers
     }
 }
 
@@ -151,7 +151,7 @@ impl WatchCache for OneSlowServer {
         futures::stream::iter(after + 1..).then(change).boxed()
     }
 
-    fn watches_at_once(&self) -> i64 {
+    fn apiservers(&self) -> usize {
         3
     }
 }

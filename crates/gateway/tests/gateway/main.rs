@@ -10,6 +10,7 @@ mod kinds;
 mod long_past;
 mod memory;
 mod passing;
+mod peers;
 mod processes;
 mod resumes;
 mod returned;

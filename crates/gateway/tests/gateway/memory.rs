@@ -58,6 +58,7 @@ pub struct Contents {
     pub advances: usize,
     /// That of the latest history.
     pub long_past: Option<tidemark_gateway::LongPast>,
+    pub other_caches: Option<tidemark_gateway::OtherCaches>,
     /// That of the latest read.
     pub server_timeout: Option<tidemark_gateway::ServerTimeout>,
 }
@@ -141,6 +142,16 @@ impl Memory for FakeMemory {
         response.unwrap()
     }
 
+    async fn give_to_peer(
+        &self,
+        _: &KindName,
+        _: bool,
+        _: &http::HeaderMap,
+    ) -> Result<Response<Body>, String> {
+        let response = Response::builder().header("served-by", "memory");
+        Ok(response.body(Body::empty()).unwrap())
+    }
+
     fn built_in_kinds(&self) -> Vec<Kind> {
         vec![Kind {
             version: "v1".into(),
@@ -155,6 +166,7 @@ impl Memory for FakeMemory {
 
     async fn follow(&self, _: &Kind, mut supply: Supply) -> Ending {
         self.0.lock().long_past = Some(supply.long_past);
+        self.0.lock().other_caches = Some(supply.other_caches);
         while let Some(showing) = supply.showings.recv().await {
             let mut contents = self.0.lock();
             contents.lists += usize::from(matches!(showing, Showing::Listed(_)));

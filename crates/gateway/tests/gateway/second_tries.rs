@@ -48,20 +48,15 @@ async fn the_feature_gates_are_asked_for_again_while_the_first_answer_is_awaited
 }
 
 #[tokio::test]
-async fn a_silent_cache_is_waited_for_only_once_in_a_replay() {
+async fn a_silent_cache_is_waited_for_only_once_by_all_who_ask_it_together() {
     let world = World::new(1);
     let gateway = world.ready_gateway().await;
     until_it_goes_to(&gateway, &world.certified("ann"), PODS, "memory").await;
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let past = world.memory.0.lock().long_past.take().unwrap();
-    let other = past.at_cache(silent.local_addr().unwrap());
-    assert_eq!(
-        tidemark_gateway::replay(other, 7, 50, usize::MAX)
-            .await
-            .floor,
-        50
-    );
+    let caches = world.memory.0.lock().other_caches.take().unwrap();
+    let ask = |()| caches.ask(silent.local_addr().unwrap(), None, Default::default());
+    let answers = futures::future::join_all([(); 3].map(ask)).await;
+    assert!(answers.iter().all(Result::is_err));
     silent.set_nonblocking(true).unwrap();
-    // One dial is for the watch, and one checks meanwhile whether it lives.
-    assert!(silent.incoming().map_while(Result::ok).count() <= 2);
+    assert_eq!(silent.incoming().map_while(Result::ok).count(), 1);
 }

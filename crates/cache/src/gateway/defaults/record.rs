@@ -15,8 +15,8 @@ pub struct Keys {
     pub record_of_0_5: String,
     /// This and a resource make the key of that kind's comparison with kube-apiserver.
     pub comparisons: String,
-    /// The same for the address of the cache that replays its past.
-    pub replayers: String,
+    /// The same for the address of the cache that reads it from kube-apiserver for all.
+    pub readers: String,
     /// Each key that starts with this has a lease, and names the defaults that some cache is serving.
     holders: String,
 }
@@ -28,7 +28,7 @@ impl Keys {
         Self {
             root: normal_prefix(prefix),
             comparisons: format!("{}{OWN_NAME}compared-", normal_prefix(prefix)),
-            replayers: format!("{}{OWN_NAME}replayer-", normal_prefix(prefix)),
+            readers: format!("{}{OWN_NAME}reader-", normal_prefix(prefix)),
             holders: format!("{record}-holder-"),
             record_of_0_5: format!("{DEFAULTS_OF_0_5}{flat}"),
             record,

@@ -115,6 +115,13 @@ impl Admitter {
         }
     }
 
+    /// Whether [`Admitter::recalled`] would give readers the `shown` version.
+    pub fn is_as_stored(&self, shown: &Arc<Record>, stored: &Arc<Record>) -> bool {
+        let shown = self.shared(stored, shown);
+        Arc::ptr_eq(shown, stored)
+            || stored.note.is_some() && shown.value.to_bytes() == stored.value.to_bytes()
+    }
+
     fn can_share(&self, stored: &Record, value: &[u8]) -> bool {
         self.has_mirrors_json(stored) && self.is_served_as(stored, value)
     }

@@ -13,7 +13,7 @@ use tidemark_proto::etcdserverpb::PutRequest;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::matcher::Matcher;
-use crate::gateway::own_keys::{put_if_written_at, read};
+use crate::gateway::own_keys::put_if_written_at;
 
 /// Keeps a note to some tens of kilobytes. A kind with more, such as an encrypted one, has none.
 const MAX_UNLIKE_KEYS: usize = 500;
@@ -60,6 +60,9 @@ pub struct Comparison {
     /// Every version that was live at this revision was shown as it is stored, but for those of `unlike`.
     pub revision: i64,
     unlike: BTreeSet<String>,
+    /// The oldest revision that a watcher is likely to have been told last.
+    #[serde(default)]
+    pub oldest_bookmark: Option<i64>,
 }
 
 impl Comparison {
@@ -90,10 +93,11 @@ impl NoteKey {
         self.decode(&note.value.read(), note.mod_revision)
     }
 
-    /// Asks the store itself, for a mirror that has no copy yet.
-    pub async fn fetch(&self, mirror: &Mirror) -> Option<Comparison> {
-        let note = read(mirror, &self.key).await?;
-        self.decode(&note.value, Revision(note.mod_revision))
+    /// The note as the store had it at `revision`.
+    pub async fn fetch_at(&self, mirror: &Mirror, revision: Revision) -> Option<Comparison> {
+        let key = [self.key.as_bytes().into()];
+        let note = mirror.versions_at(&key, revision).await.ok()?.pop()??;
+        self.decode(&note.value.read(), note.mod_revision)
     }
 
     fn decode(&self, note: &[u8], written_at: Revision) -> Option<Comparison> {
@@ -114,6 +118,8 @@ pub struct Comparisons {
     /// The kind's changes since then, up to `counted`.
     changes: usize,
     counted: Revision,
+    /// See [`Comparison::oldest_bookmark`].
+    oldest_bookmark: Option<i64>,
     writing: Option<AbortOnDropHandle<()>>,
 }
 
@@ -132,18 +138,24 @@ impl Comparisons {
             ticks: 0,
             changes: CHANGES_PER_NOTE,
             counted: Revision(0),
+            oldest_bookmark: None,
             writing: None,
         }
+    }
+
+    pub fn key(&self) -> NoteKey {
+        self.key.clone()
     }
 
     /// Call once the kind is known to be large. A small one is as quickly listed, and gets no note.
     pub fn begin(&mut self) -> NoteKey {
         self.is_large = true;
-        self.key.clone()
+        self.key()
     }
 
     /// Call a few times a second. A write that fails costs at most a list, and is only tried again.
-    pub fn tick(&mut self, matcher: &Matcher, mirror: &Arc<Mirror>) {
+    pub fn tick(&mut self, matcher: &Matcher, mirror: &Arc<Mirror>, oldest_bookmark: Revision) {
+        self.oldest_bookmark = Some(oldest_bookmark.0);
         let is_idle = self.writing.as_ref().is_none_or(|it| it.is_finished());
         let due = self.next_note(matcher, &mirror.history().view());
         let Some((put, newest)) = due.filter(|_| is_idle) else {
@@ -207,6 +219,7 @@ impl Comparisons {
             scope,
             revision: revision.0,
             unlike,
+            oldest_bookmark: self.oldest_bookmark,
         };
         let put = PutRequest {
             key: self.key.key.clone().into(),

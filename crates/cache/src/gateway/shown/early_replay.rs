@@ -1,50 +1,72 @@
-//! Begins the replay of an outage as soon as the kind is located.
+//! Begins to fetch the changes of an outage as soon as the kind is located.
 //!
 //! In a storm a history begins some 3 s later, and kube-apiserver goes on forgetting meanwhile. Only large
 //! kinds have a [note](super::comparison), which says when the outage began. See journal/one-replay.md.
 
-use std::net::SocketAddr;
-use std::sync::Arc;
-
-use tidemark_gateway::{LongPast, Replay, replay};
 use tidemark_history::Revision;
-use tidemark_mirror::Mirror;
 use tokio::time::timeout;
 
 use super::comparison::Comparison;
-use super::past::{REPLAYED_OUTAGES, with_margin};
-use super::replayer::{Replayer, STORE_PATIENCE};
-use crate::gateway::defaults::Keys;
+use super::past::{Linked, Past, REPLAYED_OUTAGES, Sources, with_margin};
+use super::peers::{STORE_PATIENCE, Whom};
 use crate::gateway::own_keys::read;
 
-/// The outage's changes up to `through`. `None` if there was no long outage, or another cache replays it.
+pub enum Early {
+    FromPeer(Past),
+    Replayed(Linked),
+}
+
+/// The outage's changes up to `through`. `None` if there was no long outage.
 pub async fn replay_early(
-    mirror: Arc<Mirror>,
-    past: LongPast,
-    own_keys: Arc<Keys>,
-    resource: String,
-    listening: SocketAddr,
+    sources: Sources,
+    note_key: String,
     through: Revision,
     max_bytes: usize,
-) -> Option<Replay> {
-    let claiming = async {
-        let note = read(&mirror, &(own_keys.comparisons.clone() + &resource)).await?;
-        // Nothing but the length of the replay rests on it, so a note of any scope will do.
-        let Comparison { revision, .. } = serde_json::from_slice(&note.value).ok()?;
-        let is_replayed = REPLAYED_OUTAGES.contains(&(through.0 - revision))
-            && !mirror.past_reader(Revision(revision)).is_near();
-        is_replayed.then_some(())?;
-        let replayer = Replayer {
-            mirror: mirror.clone(),
-            past: past.clone(),
-            key: own_keys.replayers.clone() + &resource,
-            defaults: past.defaults().await?,
-            listening,
-        };
-        replayer.is_first(revision).await.then_some(revision)
-    };
-    let began = timeout(STORE_PATIENCE, claiming).await.ok()??;
-    let after = with_margin(Revision(began), through, true);
+) -> Option<Early> {
+    let mirror = &sources.mirror;
+    let note = timeout(STORE_PATIENCE, read(mirror, &note_key))
+        .await
+        .ok()??;
+    // Nothing but the length of the replay rests on it, so a note of any scope will do.
+    let note: Comparison = serde_json::from_slice(&note.value).ok()?;
+    let began = Revision(note.revision);
+    let is_replayed =
+        REPLAYED_OUTAGES.contains(&(through.0 - began.0)) && !mirror.past_reader(began).is_near();
+    is_replayed.then_some(())?;
+    let oldest_client = note.oldest_bookmark.map_or(began, Revision);
+    let after = with_margin(began, through, true).min(oldest_client);
+    for whom in [Whom::Running, Whom::Reader] {
+        if let Some(peers) = &sources.peers
+            && let Some(past) = peers.past(whom, [after, after, through], max_bytes).await
+        {
+            return Some(Early::FromPeer(past));
+        }
+    }
+    let resource = sources.admitter.collection().resource();
     tracing::debug!(resource, %after, %through, "replaying early");
-    Some(replay(past.at_apiservers(), after.0, through.0, max_bytes).await)
+    let apiservers = sources.long_past.as_ref()?.at_apiservers();
+    let replaying = sources.replay(apiservers, after, through, max_bytes);
+    replaying.await.map(Early::Replayed)
+}
+
+/// Its outcome for a history that has begun.
+pub async fn finish(sources: Sources, early: impl Future<Output = Option<Early>>) -> Past {
+    match early.await {
+        None => Past::Unanswered,
+        Some(Early::FromPeer(past)) => past,
+        Some(Early::Replayed(Linked {
+            floor,
+            events,
+            mut shown,
+            ..
+        })) => {
+            sources.recall_replaced(floor, &events, &mut shown).await;
+            Past::Named {
+                floor,
+                events,
+                shown,
+                exhausted: None,
+            }
+        }
+    }
 }

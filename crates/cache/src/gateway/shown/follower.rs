@@ -10,7 +10,8 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidemark_gateway::{
-    Ending, List, Loss, Showing, Standbys, StoredDefinition, Supply, Unfetched, Version,
+    Defaults, Ending, List, ListOffer, Loss, Showing, Standbys, StoredDefinition, Supply,
+    Unfetched, Version,
 };
 use tidemark_history::{Cursor, Flow, History, KeyRange, Revision, Topic};
 use tidemark_kube::Expiry;
@@ -23,21 +24,24 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::admit::{Admitter, Listed};
 use super::comparison::Comparisons;
-use super::early_replay::replay_early;
+use super::early_replay::{self, replay_early};
 use super::lag::{Lag, Progress};
 use super::matcher::{
     BUSY_TICKS, EVENT_OVERHEAD_BYTES, LOOKAHEAD_EVENTS, Matcher, Want, backlog_limit,
 };
 use super::past::{self, Past, Sources, Tally, Witness};
+use super::peers::{Peers, WORTH_A_CLAIM, Whom, form_name};
 use super::recall::recall;
-use super::replayer::Replayer;
 use super::second_watch::SecondWatch;
 use super::upgrade::Build;
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
 use crate::gateway::ages::Ages;
 use crate::gateway::defaults::{Keys, Permit};
+use crate::timing::{BOOKMARK_INTERVAL, SHORT_BOOKMARK_INTERVAL};
 
 const TICK: Duration = Duration::from_millis(250);
+/// How late a bookmark may reach its watcher.
+const BOOKMARK_DELAY: Duration = Duration::from_millis(500);
 /// For each kind, however many clients wait.
 const FETCHES_AT_ONCE: usize = 32;
 const SHOWINGS_AT_ONCE: usize = 512;
@@ -71,6 +75,8 @@ struct Follower {
     looking_back: Option<BoxFuture<'static, Past>>,
     /// Only for a kind whose form follows from its stored bytes and the name of the defaults.
     comparisons: Option<Comparisons>,
+    /// Where the history began.
+    start: Revision,
     /// The attempt to do without the list, which answers or drops the offer of that.
     recalling: Option<BoxFuture<'static, Option<Listed>>>,
     /// kube-apiserver is not asked to name the events from below this revision.
@@ -118,6 +124,7 @@ pub async fn follow(
         mut showings,
         archive,
         long_past,
+        other_caches,
         defined_at,
         definition,
         is_converted_by_webhook,
@@ -133,13 +140,52 @@ pub async fn follow(
         }
     };
     let mirror = shown.mirror.clone();
+    let admitter = Admitter {
+        catalog: shown.catalog.clone(),
+    };
+    let collection = admitter.collection().clone();
+    let keys = KeyRange::prefix(collection.prefix.as_bytes());
+    let note_key = own_keys.comparisons.clone() + &collection.resource();
+    let mut sources = Sources {
+        mirror: mirror.clone(),
+        archive,
+        admitter: admitter.clone(),
+        keys: keys.clone(),
+        is_shown_by_watches,
+        long_past: Some(long_past.clone()),
+        peers: None,
+        note: None,
+        failed_gaps: Arc::default(),
+    };
+    let peers = (settings.peers != tidemark_mirror::Peers::Never).then(|| Peers {
+        mirror: mirror.clone(),
+        caches: other_caches,
+        admitter: admitter.clone(),
+        form: String::new(),
+        claims: format!(
+            "{}{}-{}-",
+            own_keys.readers,
+            collection.resource(),
+            collection.version
+        ),
+        listening,
+    });
     let early = (definition.is_none() && is_shown_by_watches).then(|| {
-        let (resource, limit) = (
-            shown.catalog.collections()[0].resource(),
-            settings.window_limit(0),
-        );
-        let (mirror, past, keys) = (mirror.clone(), long_past.clone(), own_keys.clone());
-        let replaying = replay_early(mirror, past, keys, resource, listening, start, limit);
+        let (mut sources, peers, note_key) = (sources.clone(), peers.clone(), note_key.clone());
+        let (collection, limit) = (collection.clone(), settings.window_limit(0));
+        let replaying = async move {
+            let name = long_past.defaults().await?;
+            let form = form_name(
+                &Defaults {
+                    name,
+                    since: 0,
+                    compared_through: 0,
+                },
+                &collection,
+            )?;
+            sources.peers = peers.map(|peers| Peers { form, ..peers });
+            replay_early(sources, note_key, start, limit).await
+        };
         AbortOnDropHandle::new(tokio::spawn(replaying)).map(|it| it.ok()?)
     });
     let starting = async {
@@ -168,10 +214,6 @@ pub async fn follow(
     if !(view.floor..=view.revision()).contains(&start) {
         return Ending::Broken;
     }
-    let admitter = Admitter {
-        catalog: shown.catalog.clone(),
-    };
-    let keys = KeyRange::prefix(admitter.collection().prefix.as_bytes());
     let may_change_at_restart =
         is_converted_by_webhook || ip_families::may_be_defaulted(admitter.collection(), &state);
     _ = shown.build.set(Build {
@@ -186,18 +228,22 @@ pub async fn follow(
     });
     let is_comparable = definition.is_none() && is_shown_by_watches && defaults.names_gates();
     let comparisons = is_comparable.then(|| {
-        let key = own_keys.comparisons.clone() + &admitter.collection().resource();
-        Comparisons::new(key, &defaults.name, view.identity, Revision(defined_at))
+        Comparisons::new(
+            note_key,
+            &defaults.name,
+            view.identity,
+            Revision(defined_at),
+        )
     });
-    let standbys = (is_comparable && !may_change_at_restart)
-        .then(|| Standbys::new(long_past.clone(), defaults.name.clone()));
-    let replayer = is_comparable.then(|| Replayer {
-        mirror: mirror.clone(),
-        past: long_past,
-        key: own_keys.replayers.clone() + &admitter.collection().resource(),
-        defaults: defaults.name.clone(),
-        listening,
-    });
+    sources.note = comparisons.as_ref().map(Comparisons::key);
+    sources.long_past = sources.long_past.filter(|_| is_comparable);
+    let standbys = (sources.long_past.clone().filter(|_| !may_change_at_restart))
+        .map(|past| Standbys::new(past, defaults.name.clone()));
+    let form = form_name(&defaults, &collection).filter(|_| !may_change_at_restart);
+    if let Some((form, peers)) = form.zip(peers) {
+        _ = shown.form.set(form.clone());
+        sources.peers = Some(Peers { form, ..peers });
+    }
     let mut follower = Follower {
         cursor: (mirror.history()).watch_in_group(None, Topic::of_range(&keys), start, is_same_era),
         matcher: Matcher::new(history, admitter.clone(), &view, start),
@@ -206,15 +252,7 @@ pub async fn follow(
         excerpt,
         has_copy: false,
         early_list: None,
-        sources: Sources {
-            mirror: mirror.clone(),
-            archive,
-            admitter,
-            keys,
-            is_shown_by_watches,
-            replayer,
-            failed_gaps: Arc::default(),
-        },
+        sources,
         definition,
         permit: Permit::new(
             own_keys,
@@ -229,6 +267,7 @@ pub async fn follow(
         admitting: None,
         looking_back: None,
         comparisons,
+        start,
         recalling: None,
         replays_from: forgotten_below,
         named_past: Tally::default(),
@@ -254,7 +293,7 @@ pub async fn follow(
     let has_moved = (news.iter()).any(|it| matches!(it, Showing::Lost(_) | Showing::Located(_)));
     let is_usable = is_comparable && !may_change_at_restart && !has_moved;
     follower.looking_back = (early.filter(|_| is_usable && forgotten_below < start))
-        .map(|early| follower.sources.clone().finish(early, start).boxed());
+        .map(|early| early_replay::finish(follower.sources.clone(), early).boxed());
     let packing = run_pooled(tidemark_kv::keep_packed(follower.shown.history.clone()));
     let give_up = follower.shown.give_up.clone();
     let looking = follower.second_watch.keep_looking();
@@ -394,13 +433,7 @@ impl Follower {
                 self.recalling = None;
                 self.matcher.await_list(Revision(revision));
             }
-            Showing::ListOffered(offer) => {
-                self.recalling = self.comparisons.as_mut().map(|comparisons| {
-                    let (shown, sources) = (self.shown.clone(), self.sources.clone());
-                    let recalling = recall(shown, sources, comparisons.begin());
-                    (recalling.map(|listed| listed.inspect(|_| _ = offer.send(())))).boxed()
-                });
-            }
+            Showing::ListOffered(offer) => self.recalling = Some(self.spare_list(offer)),
             Showing::Watching(after) => {
                 self.matcher.watch_after(Some(Revision(after)));
                 self.matcher.check_gap()?;
@@ -421,18 +454,47 @@ impl Follower {
         Ok(())
     }
 
+    /// Tries to get the kind's state from elsewhere, and then declines the list.
+    fn spare_list(&mut self, offer: ListOffer) -> BoxFuture<'static, Option<Listed>> {
+        let note = (self.comparisons.as_mut().filter(|_| offer.is_put_off)).map(Comparisons::begin);
+        let (shown, sources, start) = (self.shown.clone(), self.sources.clone(), self.start);
+        // A later list is there to check what the history holds against another kube-apiserver.
+        let peers = (sources.peers.clone()).filter(|_| !self.matcher.draft().has_state);
+        let is_claimed = !offer.is_put_off && offer.objects >= WORTH_A_CLAIM as u64;
+        Box::pin(async move {
+            let mut listed = None;
+            if let Some(peers) = peers {
+                listed = peers.state(Whom::Running, start, offer.objects).await;
+                if listed.is_none() && is_claimed {
+                    listed = peers.state(Whom::Reader, start, offer.objects).await;
+                }
+            }
+            if let Some(note) = note.filter(|_| listed.is_none()) {
+                listed = recall(shown, sources, note).await;
+            }
+            listed.inspect(|_| _ = offer.decline.send(()))
+        })
+    }
+
     fn take_past(&mut self, past: Past) {
         self.attempts += 1;
         self.has_looked_back |= matches!(past, Past::Named { .. } | Past::Remembered { .. });
         match past {
             // The window may have been trimmed meanwhile.
-            Past::Named { floor, .. } if floor < self.matcher.lowest() => {}
+            Past::Named { floor, .. }
+                if floor < self.matcher.lowest()
+                    && self.matcher.past_floor() <= self.matcher.lowest() => {}
             Past::Named {
-                floor,
-                events,
+                mut floor,
+                mut events,
                 shown,
-                exhausted,
+                mut exhausted,
             } => {
+                // An early replay cannot know where the kind's form begins.
+                if floor < self.matcher.lowest() {
+                    (floor, exhausted) = (self.matcher.lowest(), None);
+                    events.retain(|event| event.revision > floor);
+                }
                 self.named_past.add(&events);
                 self.matcher.name_past(floor, events);
                 self.matcher.take_replayed(shown);
@@ -481,6 +543,8 @@ impl Follower {
             needs_etcd_below: self.replays_from.min(self.matcher.past_floor()),
             gap_version_bytes: self.gap_version_bytes,
             attempts: self.attempts,
+            is_extending: self.looking_back.is_some() || self.matcher.past_floor() < view.floor,
+            has_lost_supply: self.loss.is_some(),
         };
         let is_refused = (self.refused_since).is_some_and(|it| it.elapsed() > HOLD_WHILE_REFUSED);
         let standing = match self.loss {
@@ -589,7 +653,13 @@ impl Follower {
         self.second_watch.tick(head, self.matcher.last_pending());
         let limit = self.settings.window_limit(self.matcher.stored().bytes());
         if let Some(comparisons) = &mut self.comparisons {
-            comparisons.tick(&self.matcher, &self.shown.mirror);
+            let interval = match self.shown.has_short_past.load(Relaxed) {
+                true => SHORT_BOOKMARK_INTERVAL,
+                false => BOOKMARK_INTERVAL,
+            };
+            let oldest_bookmark = self.ages.head_before(interval + BOOKMARK_DELAY);
+            let oldest_bookmark = oldest_bookmark.unwrap_or(self.start);
+            comparisons.tick(&self.matcher, &self.shown.mirror, oldest_bookmark);
         }
         self.trim(limit);
         let is_busy = self.ages.outruns_watch_cache(self.matcher.draft());

@@ -13,10 +13,11 @@ mod kinds;
 mod lag;
 mod matcher;
 mod past;
+mod peers;
 mod quiet;
+mod read_ahead;
 mod recall;
 mod replayed;
-mod replayer;
 #[cfg(test)]
 mod resume_tests;
 mod second_watch;
@@ -42,6 +43,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::admit::{Admitter, Listed};
 pub use self::follower::{Surroundings, follow};
 pub use self::kinds::ShownKinds;
+pub use self::peers::give;
 pub use self::replayed::Unlinked;
 
 /// How long a read is held before it is told to come back.
@@ -101,6 +103,9 @@ struct Reach {
     gap_version_bytes: Option<usize>,
     /// Counts the attempts that have ended, after each of which the waiters ask again.
     attempts: u64,
+    /// Whether older events are on their way.
+    is_extending: bool,
+    has_lost_supply: bool,
 }
 
 pub struct Shown {
@@ -119,13 +124,15 @@ pub struct Shown {
     /// See [`lag::Lag::step`].
     stalled_since: Mutex<Option<Instant>>,
     has_short_past: AtomicBool,
-    /// Whether its state is being made [with no list](recall).
+    /// Whether its state is being made with no list: from [`peers`], or from a [note](recall).
     is_recalling: AtomicBool,
     holds: Holds,
     /// See [`tidemark_gateway::Supply::defined_at`].
     defined_at: Mutex<Revision>,
     /// Set when the history begins.
     build: OnceLock<upgrade::Build>,
+    /// See [`peers::form_name`]. It is set before the history begins, if other caches may have the kind.
+    form: OnceLock<String>,
     trimmed: Mutex<Trimmed>,
     /// Has the follower look at the mirror and at the readers' wishes. It is woken by the kind's
     /// own events, but not by those of the others.
@@ -157,6 +164,8 @@ impl Shown {
                 needs_etcd_below: Revision(0),
                 gap_version_bytes: None,
                 attempts: 0,
+                is_extending: false,
+                has_lost_supply: false,
             }),
             wanted_past: Mutex::default(),
             is_window_wanted: false.into(),
@@ -167,6 +176,7 @@ impl Shown {
             holds: Holds::default(),
             defined_at: Mutex::default(),
             build: OnceLock::new(),
+            form: OnceLock::new(),
             trimmed: Mutex::default(),
             nudge: Notify::new(),
             give_up: CancellationToken::new(),

@@ -1,28 +1,37 @@
 //! Finds out what happened to a kind before its history began, for watchers that resume.
 //!
 //! The store names a short past, for all kinds at once. A long one would hold up etcd's writes, so
-//! kube-apiserver replays it, and etcd names only what that has forgotten.
+//! kube-apiserver replays it, and etcd names only what that has forgotten. [Other caches](super::peers)
+//! are asked before either.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::StreamExt;
-use tidemark_gateway::{Archive, Replay, Replayed, Unfetched, Version, WatchCache, replay};
+use futures::future::OptionFuture;
+use futures::{FutureExt, StreamExt};
+use rayon::prelude::*;
+use tidemark_gateway::{
+    Archive, LongPast, Replay, Replayed, Unfetched, Version, WatchCache, replay,
+};
 use tidemark_history::{Key, KeyRange, Revision, Topic};
 use tidemark_mirror::{Event, Index, Mirror, Record};
 use tidemark_net::threads::run_pooled;
 use tokio::time::Instant;
 
 use super::admit::Admitter;
-use super::replayed::{ShownVersions, Unlinked};
-use super::replayer::Replayer;
+use super::comparison::NoteKey;
+use super::peers::{Peers, WORTH_A_CLAIM, Whom};
+use super::read_ahead::replay_and_read;
+use super::replayed::{ShownVersions, Unlinked, VersionsAt};
 use crate::gateway::ages::WATCH_CACHE_EVENTS;
 
 const RETRY: Duration = Duration::from_millis(250);
 /// kube-apiserver replays about this many events in one watch, before it ends that.
 const CHEAP_REPLAY_EVENTS: i64 = 8000;
+/// So few replaced versions are fetched in one round, as quickly as a note is read.
+const WORTH_A_NOTE: usize = 32;
 /// A kind's share of the store's changes is judged by so many of the latest revisions.
 const SAMPLE_REVISIONS: i64 = 1000;
 /// Each event of a gap costs a fetch. With more, the readers would wait longer than their lists take.
@@ -57,6 +66,15 @@ pub enum Past {
     Unlike(Revision),
     /// kube-apiserver or the store did not answer, so those who still wait have to ask again.
     Unanswered,
+}
+
+/// A replay whose changes have been given the versions that they replaced.
+pub struct Linked {
+    pub floor: Revision,
+    pub events: Vec<Event>,
+    pub shown: ShownVersions,
+    /// Whether another attempt may reach further back.
+    is_unanswered: bool,
 }
 
 /// Who can name a kind's past.
@@ -107,7 +125,11 @@ pub struct Sources {
     /// Otherwise a replay only names the versions, and each has to be fetched.
     pub is_shown_by_watches: bool,
     /// Only for a kind that looks the same wherever the defaults have the same name.
-    pub replayer: Option<Replayer>,
+    pub long_past: Option<LongPast>,
+    /// The same goes for this, where a custom kind's definition may count too.
+    pub peers: Option<Peers>,
+    /// Where the kind's comparison would be.
+    pub note: Option<NoteKey>,
     /// How many reads of a gap have failed in a row.
     pub failed_gaps: Arc<AtomicU32>,
 }
@@ -157,12 +179,29 @@ impl Sources {
         max_bytes: usize,
     ) -> Past {
         let began = Instant::now();
+        let margin = with_margin(wanted, through, false).max(lowest);
+        let from_peers = |whom| {
+            let revisions = [margin, wanted, through];
+            let asking = self
+                .peers
+                .as_ref()
+                .map(|it| it.past(whom, revisions, max_bytes));
+            OptionFuture::from(asking).map(Option::flatten)
+        };
+        if let Some(past) = from_peers(Whom::Running).await {
+            return past;
+        }
         let mut asked = Some(wanted);
-        let (floor, events, shown) = match witness {
+        let (floor, events, mut shown) = match witness {
             Witness::Store => {
                 let Some((mut floor, mut events)) = self.in_store(wanted, through).await else {
                     return Past::Unanswered;
                 };
+                if events.len() >= WORTH_A_CLAIM
+                    && let Some(past) = from_peers(Whom::Reader).await
+                {
+                    return past;
+                }
                 let (shown, is_unanswered) = self.show(&events, max_bytes).await;
                 // Their fetches would keep the readers waiting for minutes, and a list takes seconds.
                 let forgotten = events.len().saturating_sub(shown.raw.len());
@@ -176,20 +215,30 @@ impl Sources {
                 (floor, events, shown)
             }
             Witness::ApiServer => {
-                let replay;
-                (replay, asked) = self.replay(lowest, wanted, through, max_bytes).await;
-                let replayed_from = Revision(replay.floor);
-                let Some(linked) = self.link(replay, through).await else {
+                // A watch costs kube-apiserver the whole distance to the present.
+                let cost = self.likely_events(self.mirror.probed_revision().0 - wanted.0);
+                if cost >= WORTH_A_CLAIM as i64
+                    && let Some(past) = from_peers(Whom::Reader).await
+                {
+                    return past;
+                }
+                let source = match &self.long_past {
+                    Some(past) if cost > CHEAP_REPLAY_EVENTS => past.at_apiservers(),
+                    _ => self.archive.clone(),
+                };
+                let is_busy = self.likely_events(through.0 - wanted.0) > CHEAP_REPLAY_EVENTS;
+                let after = with_margin(wanted, through, is_busy).max(lowest);
+                let Some(linked) = self.replay(source, after, through, max_bytes).await else {
                     tokio::time::sleep(RETRY).await;
                     return Past::Unanswered;
                 };
-                // What could not be linked would be of no use the next time either.
-                if linked.0 > replayed_from {
-                    asked = Some(replayed_from);
-                }
-                linked
+                asked = (!linked.is_unanswered).then_some(after);
+                (linked.floor, linked.events, linked.shown)
             }
             Witness::Gap => {
+                if let Some(past) = from_peers(Whom::Reader).await {
+                    return past;
+                }
                 let after = lowest.max(wanted - GAP_MARGIN_REVISIONS);
                 let reading = self.mirror.read_gap(&self.keys, after, through, max_bytes);
                 let gap = reading.await;
@@ -202,6 +251,7 @@ impl Sources {
                 (gap.floor, gap.events, ShownVersions::default())
             }
         };
+        self.recall_replaced(floor, &events, &mut shown).await;
         let resource = self.admitter.collection().resource();
         tracing::debug!(resource, ?witness, %wanted, %floor, %through, events = events.len(), took = ?began.elapsed(), "looked back");
         let exhausted = asked.is_some_and(|it| floor > it).then_some(witness);
@@ -254,48 +304,54 @@ impl Sources {
         (shown, is_unanswered)
     }
 
-    /// The outcome of a replay that was begun [early](super::early_replay), up to `through`.
-    pub async fn finish(
-        self,
-        replaying: impl Future<Output = Option<Replay>>,
-        through: Revision,
-    ) -> Past {
-        let linking = async { self.link(replaying.await?, through).await };
-        linking
-            .await
-            .map_or(Past::Unanswered, |(floor, events, shown)| Past::Named {
-                floor,
-                events,
-                shown,
-                exhausted: None,
-            })
+    /// Adds the replaced versions that the kind's comparison vouches for. Each would cost a fetch.
+    pub async fn recall_replaced(
+        &self,
+        floor: Revision,
+        events: &[Event],
+        shown: &mut ShownVersions,
+    ) {
+        let (Some(note), admitter) = (&self.note, &self.admitter) else {
+            return;
+        };
+        let needed = events.par_iter().with_min_len(1024).filter_map(|event| {
+            let previous = (event.previous.as_ref()).filter(|it| it.mod_revision <= floor);
+            previous.filter(|_| !admitter.keeps_selection(event))
+        });
+        let needed: Vec<_> = needed.collect();
+        // They were live at the floor, and so at any earlier revision since they were written.
+        if needed.len() >= WORTH_A_NOTE
+            && let Some(comparison) = note.fetch_at(&self.mirror, floor).await
+        {
+            let covered = needed.into_iter().filter(|it| comparison.covers(it));
+            shown
+                .admitted
+                .extend(covered.map(|it| admitter.recalled(it)));
+        }
     }
 
-    /// Also says how far back kube-apiserver was asked, if it was and has answered.
-    async fn replay(
+    /// The events after `after` by the word of `source`, or the newest of them. `None` if the store does not answer.
+    pub async fn replay(
         &self,
-        lowest: Revision,
-        wanted: Revision,
+        source: Arc<dyn WatchCache>,
+        after: Revision,
         through: Revision,
         max_bytes: usize,
-    ) -> (Replay, Option<Revision>) {
-        // A watch costs kube-apiserver the whole distance to the present.
-        let distance = self.mirror.probed_revision().0 - wanted.0;
-        let source = match &self.replayer {
-            Some(replayer) if self.likely_events(distance) > CHEAP_REPLAY_EVENTS => {
-                // With a margin, the other cache might ask etcd for what nobody needs.
-                match replayer.ask_other(wanted.0, through.0, max_bytes).await {
-                    Some(replay) => return (replay, None),
-                    None => replayer.past.at_apiservers(),
-                }
-            }
-            _ => self.archive.clone(),
-        };
-        let is_busy = self.likely_events(through.0 - wanted.0) > CHEAP_REPLAY_EVENTS;
-        let after = with_margin(wanted, through, is_busy).max(lowest);
-        let replay = replay(source, after.0, through.0, max_bytes).await;
-        let asked = (!replay.is_unanswered).then_some(after);
-        (replay, asked)
+    ) -> Option<Linked> {
+        let (mirror, admitter) = (&self.mirror, &self.admitter);
+        let (replay, read) =
+            replay_and_read(mirror, admitter, source, (after, through), max_bytes).await;
+        let resource = admitter.collection().resource();
+        tracing::debug!(resource, replay.floor, %through, "replayed");
+        let (replayed_from, is_unanswered) = (Revision(replay.floor), replay.is_unanswered);
+        let (floor, events, shown) = self.link(replay, read, through).await?;
+        Some(Linked {
+            floor,
+            events,
+            shown,
+            // What could not be linked would be of no use the next time either.
+            is_unanswered: is_unanswered && floor == replayed_from,
+        })
     }
 
     /// How many of the kind's events so many revisions hold, if those were like the latest.
@@ -326,17 +382,18 @@ impl Sources {
     async fn link(
         &self,
         replay: Replay,
+        read: Vec<VersionsAt>,
         through: Revision,
     ) -> Option<(Revision, Vec<Event>, ShownVersions)> {
         let resource = self.admitter.collection().resource();
-        tracing::debug!(resource, replay.floor, %through, "replayed");
         let (admitter, mut floor) = (self.admitter.clone(), Revision(replay.floor));
         let (mut unlinked, mut shown) =
             run_pooled(async move { Unlinked::new(&admitter, replay.changes) }).await;
         let mut read_at = floor;
         let before = loop {
-            let keys = &unlinked.keys();
-            if let Some(before) = self.versions_at(keys, read_at).await? {
+            let (mut before, ref keys) = unlinked.sort_out(floor, &read);
+            if let Some(rest) = self.versions_at(keys, read_at).await? {
+                before.extend(rest);
                 break before;
             }
             let is_kept =
@@ -345,12 +402,22 @@ impl Sources {
             floor = unlinked.drop_through(&mut shown, read_at).unwrap_or(floor);
         };
         let (stored, keys) = (self.mirror.history().view().head.clone(), self.keys.clone());
-        let index = Index::assemble(self.admitter.catalog.clone(), Vec::new());
+        let admitter = self.admitter.clone();
+        let index = Index::assemble(admitter.catalog.clone(), Vec::new());
         let linking = run_pooled(async move {
             let written = stored
                 .range(&keys)
                 .filter(|it| (floor + 1..=through).contains(&it.mod_revision));
-            unlinked.link(&index, before, written)
+            let mut events = unlinked.link(&index, before, written)?;
+            // The matcher would find the same, on one core.
+            events.par_iter_mut().with_min_len(1024).for_each(|event| {
+                let is_stored =
+                    (event.previous.as_ref()).is_some_and(|it| it.mod_revision <= floor);
+                if is_stored && admitter.keeps_selection(event) {
+                    *event = Event::new(&index, event.record.clone(), Some(event.record.clone()));
+                }
+            });
+            Some(events)
         });
         let Some(events) = linking.await else {
             tracing::warn!(

@@ -4,7 +4,6 @@
 //! window, or in its past, which a fleet's resumes need anyway. The few others are fetched.
 
 use std::collections::HashMap;
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -19,7 +18,7 @@ use tokio::time::{Instant, timeout};
 use super::Shown;
 use super::admit::Listed;
 use super::comparison::{CHANGES_PER_NOTE, Comparison, NoteKey};
-use super::past::{REPLAYED_OUTAGES, Sources};
+use super::past::Sources;
 use crate::gateway::ages::WATCH_CACHE_EVENTS;
 
 /// A fetch costs kube-apiserver as much as some tens of a list's objects.
@@ -33,11 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub async fn recall(shown: Arc<Shown>, sources: Sources, key: NoteKey) -> Option<Listed> {
     run_pooled(async move {
         let copy = shown.mirror.history().wait_until(|it| it.has_state);
-        let stored = tokio::select! {
-            biased;
-            copy = copy => copy.head.clone(),
-            never = fetch_past_early(&shown, &key) => match never {},
-        };
+        let stored = copy.await.head.clone();
         let began = Instant::now();
         let comparison = key.read(&stored)?;
         let showing = show_uncovered(&shown, &sources, &stored, &comparison);
@@ -54,17 +49,6 @@ pub async fn recall(shown: Arc<Shown>, sources: Sources, key: NoteKey) -> Option
         Some(listed)
     })
     .await
-}
-
-/// The note says when the outage began, so the replay need not wait for a client to say so.
-async fn fetch_past_early(shown: &Shown, key: &NoteKey) -> Infallible {
-    if let Some(Comparison { revision, .. }) = key.fetch(&shown.mirror).await
-        && REPLAYED_OUTAGES.contains(&(shown.mirror.probed_revision().0 - revision))
-    {
-        shown.is_window_wanted.store(true, Relaxed);
-        shown.reach_back(Revision(revision)).await;
-    }
-    std::future::pending().await
 }
 
 /// As shown, each of the kind's versions in `stored` that `comparison` does not cover.

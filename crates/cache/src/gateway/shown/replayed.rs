@@ -24,6 +24,12 @@ pub struct ShownVersions {
     pub raw: Vec<Version>,
 }
 
+/// The versions that some keys had in the store at one revision.
+pub struct VersionsAt {
+    pub revision: Revision,
+    pub versions: Vec<(Key, Option<Arc<Record>>)>,
+}
+
 impl Unlinked {
     /// Decodes `changes` on all cores.
     pub fn new(admitter: &Admitter, changes: Vec<Change>) -> (Self, ShownVersions) {
@@ -52,8 +58,25 @@ impl Unlinked {
 
     /// The keys that changed, each once.
     pub fn keys(&self) -> Vec<Key> {
-        let keys: HashSet<_> = self.records.iter().map(|it| &it.key).collect();
-        keys.into_iter().cloned().collect()
+        self.sort_out(Revision(0), &[]).1
+    }
+
+    /// The versions that changed keys had at `floor`, where the changes begin, as far as they are among
+    /// those `read`. Then the keys for which they are not.
+    pub fn sort_out(&self, floor: Revision, read: &[VersionsAt]) -> (Vec<Arc<Record>>, Vec<Key>) {
+        let newest_first = self.records.iter().rev();
+        let mut first_changes: HashMap<_, _> =
+            newest_first.map(|it| (&it.key, it.mod_revision)).collect();
+        let mut before = Vec::with_capacity(first_changes.len());
+        for VersionsAt { revision, versions } in read.iter().filter(|it| floor <= it.revision) {
+            for (key, version) in versions {
+                if first_changes.get(key).is_some_and(|first| revision < first) {
+                    first_changes.remove(key);
+                    before.extend(version.clone());
+                }
+            }
+        }
+        (before, first_changes.into_keys().cloned().collect())
     }
 
     /// Drops the changes up to `revision`, and returns the revision of the last of them.
@@ -100,4 +123,26 @@ impl Unlinked {
         });
         events.collect()
     }
+}
+
+#[test]
+fn a_version_that_was_read_ahead_counts_only_from_the_floor_up_to_its_keys_first_change() {
+    let key = |name: &str| Key::from(name.as_bytes());
+    let version = |name, revision| Arc::new(Record::tombstone(key(name), Revision(revision)));
+    let changes = [("a", 12), ("b", 13), ("c", 14), ("a", 15), ("d", 16)];
+    let records = changes.map(|(name, at)| version(name, at)).into();
+    let read = [
+        (9, "c", Some(1)),
+        (11, "b", Some(2)),
+        (14, "a", Some(12)),
+        (15, "d", None),
+    ];
+    let read = read.map(|(revision, name, written)| VersionsAt {
+        revision: Revision(revision),
+        versions: vec![(key(name), written.map(|at| version(name, at)))],
+    });
+    let (before, mut unread) = Unlinked { records }.sort_out(Revision(10), &read);
+    unread.sort();
+    assert_eq!(Vec::from_iter(before.iter().map(|it| &it.key)), [&key("b")]);
+    assert_eq!(unread, [key("a"), key("c")]);
 }

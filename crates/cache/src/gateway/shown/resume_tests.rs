@@ -126,7 +126,9 @@ async fn a_failed_read_of_a_gap_ends_the_past_only_if_it_keeps_failing() {
         },
         keys: KeyRange::prefix(b"/registry/pods/"),
         is_shown_by_watches: true,
-        replayer: None,
+        long_past: None,
+        peers: None,
+        note: None,
         failed_gaps: Arc::default(),
     };
     for expected in [None, Some(Witness::Gap)] {

@@ -19,16 +19,16 @@ use super::matcher::{
 const PREFIX: &str = "/registry/pods/a/";
 
 /// A store whose values must never be served, and a kube-apiserver that shows others for them.
-struct Cluster {
-    store: History<Index>,
-    admitter: Admitter,
+pub(super) struct Cluster {
+    pub store: History<Index>,
+    pub admitter: Admitter,
     /// The matcher has been told of the store's events up to here.
     named: Revision,
 }
 
 impl Cluster {
     /// It stands at revision 10, and holds `x`, which was written at 2.
-    fn new() -> Self {
+    pub fn new() -> Self {
         let pods = tidemark_kube::Definition::built_in("", "pods").cloned();
         let catalog = Arc::new(Catalog::of("/registry", pods).unwrap());
         let index = Index::assemble(catalog.clone(), Vec::new());
@@ -44,11 +44,11 @@ impl Cluster {
         cluster
     }
 
-    fn head(&self) -> Revision {
+    pub fn head(&self) -> Revision {
         self.store.draft().revision()
     }
 
-    fn put(&mut self, name: &str) -> Revision {
+    pub fn put(&mut self, name: &str) -> Revision {
         let tombstone = Record::tombstone(key(name), self.head() + 1);
         let value = Value::from(&b"k8s:enc:stored"[..]);
         self.write(Record {
@@ -59,12 +59,12 @@ impl Cluster {
     }
 
     /// Writes a value that the mirror can decode.
-    fn put_labelled(&mut self, name: &str, label: &str) -> Revision {
+    pub fn put_labelled(&mut self, name: &str, label: &str) -> Revision {
         let value = format!(r#"{{"metadata":{{"name":"{name}","labels":{{"app":"{label}"}}}}}}"#);
         self.put_decoded(name, value.as_bytes())
     }
 
-    fn put_decoded(&mut self, name: &str, value: &[u8]) -> Revision {
+    pub fn put_decoded(&mut self, name: &str, value: &[u8]) -> Revision {
         self.write(Record {
             note: Some(tidemark_kube::decode(self.admitter.collection(), value)),
             value: Value::from(value),
@@ -73,7 +73,7 @@ impl Cluster {
         })
     }
 
-    fn delete(&mut self, name: &str) -> Revision {
+    pub fn delete(&mut self, name: &str) -> Revision {
         self.write(Record::tombstone(key(name), self.head() + 1))
     }
 
@@ -87,7 +87,7 @@ impl Cluster {
     }
 
     /// A matcher that starts now, with the watch open.
-    fn follow(&mut self) -> Matcher {
+    pub fn follow(&mut self) -> Matcher {
         let index = Index::assemble(self.admitter.catalog.clone(), Vec::new());
         let history = History::without_state(HistoryId(0), Revision(0), index);
         self.named = self.head();
@@ -103,7 +103,7 @@ impl Cluster {
     }
 
     /// The same, once its list has come.
-    fn follow_with_state(&mut self) -> Matcher {
+    pub fn follow_with_state(&mut self) -> Matcher {
         let mut matcher = self.follow();
         self.give(&mut matcher, self.list(self.head()));
         assert_eq!(self.step(&mut matcher), Ok(self.head().0));
@@ -140,7 +140,7 @@ impl Cluster {
     }
 
     /// What a watch shows at `revision`.
-    fn event(&self, revision: Revision) -> Option<Version> {
+    pub fn event(&self, revision: Revision) -> Option<Version> {
         let event = self.events(revision - 1, revision).pop()?;
         let version = shown(event.current().or(event.previous.as_ref())?);
         Some(Version {
@@ -158,7 +158,7 @@ impl Cluster {
     }
 
     /// Fetches all that the matcher wants, and returns that as `NAME@REVISION`.
-    fn fetch_all(&mut self, matcher: &mut Matcher) -> Vec<String> {
+    pub fn fetch_all(&mut self, matcher: &mut Matcher) -> Vec<String> {
         self.step(matcher).unwrap();
         let mut fetched = Vec::new();
         while let Some(want) = matcher.next_want(false).or_else(|| matcher.next_want(true)) {
@@ -172,7 +172,7 @@ impl Cluster {
     }
 
     /// The history has exactly the store's events and keys, and only kube-apiserver's bytes.
-    fn check(&self, matcher: &Matcher) {
+    pub fn check(&self, matcher: &Matcher) {
         let view = matcher.draft();
         let held = |it: &Arc<Record>| (it.key.clone(), it.mod_revision, it.value.to_bytes());
         let right = |it: &Arc<Record>| {
@@ -227,7 +227,7 @@ fn shown(stored: &Record) -> Version {
         namespace: "a".into(),
         name: name.into(),
         revision,
-        object: format!(r#"{{"shown":"{name}@{revision}"}}"#).into(),
+        object: format!(r#"{{"metadata":{{"labels":{{"shown":"{name}.{revision}"}}}}}}"#).into(),
     }
 }
 
