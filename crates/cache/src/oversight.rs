@@ -40,7 +40,9 @@ impl Oversight {
     ) -> anyhow::Result<Arc<Self>> {
         let path = (options.gateway.audit_log_path.as_deref()).filter(|_| gateway.is_none());
         let audit_events_lost = Counter::default();
-        let audit = path.map(|path| AuditLog::open(Some(path), audit_events_lost.clone()));
+        let rotation = options.gateway.audit_log_rotation;
+        let audit =
+            path.map(|path| AuditLog::open(Some(path), rotation, audit_events_lost.clone()));
         Ok(Arc::new(Self {
             clients,
             gateway,

@@ -78,10 +78,13 @@ pub struct Options {
     /// Where to append an audit event for each request that the cache answers itself; - is
     /// standard output [default: none; with --kubeconfig, reads of secrets go to standard output]
     // It records who read what, which no other server sees. It is off because a restart writes two
-    // lines for each of a fleet's watches. Turn it on wherever reads have to be audited, and rotate the
-    // file. See journal/safe-defaults.md.
+    // lines for each of a fleet's watches. Turn it on wherever reads have to be audited.
+    // See journal/safe-defaults.md.
     #[arg(long, value_name = "FILE", help_heading = None::<&str>)]
     pub audit_log_path: Option<PathBuf>,
+    /// How that file is rotated.
+    #[command(flatten)]
+    pub audit_log_rotation: crate::audit::Rotation,
     /// How long the cache goes on serving after SIGTERM, while /readyz fails so that balancers notice.
     /// Only with --kubeconfig
     #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = tidemark_net::parse_duration, requires = "kubeconfig")]

@@ -57,5 +57,6 @@ pub use settings::{Peers, Settings};
 pub use timing::{BACKFILL_TIMEOUT, IDLE_WATCHER_GRACE};
 pub use trimmed::Trimmed;
 pub use upstream::{PastReader, Transfer};
+pub use upstream::{check_members, check_version};
 pub use watch::Watch;
 pub use window_clock::WindowClock;

@@ -8,7 +8,8 @@ use tidemark_gateway::checks;
 
 use crate::logging::Logging;
 use crate::{
-    certs, client, collections, config, limit, migrate, operate, order, resolve, status, top, up,
+    certs, client, collections, config, limit, migrate, operate, order, preflight, resolve, status,
+    top, up,
 };
 
 /// A watch cache that proves its answers fresh, and the replicated store behind it
@@ -65,6 +66,11 @@ pub enum Command {
         after_help = "Examples:\n  tidemark status\n  tidemark status --endpoints http://127.0.0.1:7400 --cache-urls http://127.0.0.1:7420"
     )]
     Status(status::Options),
+    /// Check a Kubernetes control plane before any cache is installed, and say which mode fits
+    #[command(
+        after_help = "Example:\n  tidemark preflight --kubeconfig /etc/kubernetes/admin.conf"
+    )]
+    Preflight(preflight::Options),
     /// Compare what caches serve from memory with what kube-apiserver serves, in lists and watches
     #[command(after_help = "\
 Examples:

@@ -97,6 +97,12 @@ pub fn print_all(caches: &[(String, Report)]) -> std::io::Result<()> {
             ["KUBE-APISERVER", "RELEASE", "STATE"],
             &Vec::from_iter(servers),
         )?;
+        if alike[0].1.lacks_authorization_mode {
+            writeln!(
+                stdout(),
+                "\nWARNING: each read costs kube-apiserver a review. If its only authorizers are Node and RBAC, give the cache --authorization-mode Node,RBAC"
+            )?;
+        }
         let rows = by_reason(others.into_iter())
             .into_iter()
             .flat_map(|(why, kinds)| kinds.into_iter().map(move |kind| [kind, why.clone()]));

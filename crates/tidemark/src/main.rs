@@ -18,6 +18,7 @@ mod migrate;
 mod objects;
 mod operate;
 mod order;
+mod preflight;
 mod resolve;
 mod status;
 mod top;
@@ -121,6 +122,7 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Resolve(options) => resolve::run(options).await,
         Command::Member(command) => operate::member(command).await,
         Command::Status(options) => status::run(options).await,
+        Command::Preflight(options) => preflight::run(options).await,
         Command::Verify(options) => checks::verify::run(options, on_signal()?).await,
         Command::Top(options) => top::run(options).await,
         Command::Limit(options) => limit::run(options),

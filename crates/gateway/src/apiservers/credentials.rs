@@ -13,7 +13,7 @@ use super::kubeconfig::Kubeconfig;
 
 /// How the cache names itself if the kubeconfig has no credentials. The header is kubeadm's: the list
 /// of those that kube-apiserver reads can be had only by a user.
-const AS_FRONT_PROXY: (HeaderName, HeaderValue) = (
+pub const AS_FRONT_PROXY: (HeaderName, HeaderValue) = (
     HeaderName::from_static("x-remote-user"),
     HeaderValue::from_static("tidemark"),
 );

@@ -38,8 +38,8 @@ use tokio::time::{sleep, timeout};
 
 pub use self::as_caller::{AsCaller, Sent};
 pub use self::client_authorities::ClientAuthorities;
+pub use self::credentials::{AS_FRONT_PROXY, Lane, client_config};
 use self::credentials::{Credentials, Files};
-pub use self::credentials::{Lane, client_config};
 pub use self::dedicated::Dedicated;
 pub use self::front_proxy::{FORBIDDEN_PATH, USUAL_PREFIX, remove_headers};
 pub use self::health::Reach;

@@ -18,11 +18,11 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::apiservers::handshake::start_http2;
-use crate::apiservers::{Kubeconfig, client_config};
+use crate::apiservers::{AS_FRONT_PROXY, Kubeconfig, client_config};
 use crate::protobuf::{text, unwrap_envelope};
 
 /// kube-apiserver ends a request that is no watch after a minute.
-pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(70);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(70);
 /// A server that says "too many requests" this often in a row has other work to do.
 const MAX_TRIES: usize = 10;
 
@@ -38,22 +38,26 @@ pub struct Access {
 }
 
 /// One server. Each request reads the files again and dials anew, so a run outlasts credentials and servers.
+#[derive(Clone)]
 pub struct Client {
-    pub url: String,
+    pub(super) url: String,
     kubeconfig: PathBuf,
     server_name: Option<String>,
     /// `None` stands for the kubeconfig's.
     authority: Option<PathBuf>,
+    /// A certificate and its key, in place of the kubeconfig's user.
+    front_proxy: Option<[PathBuf; 2]>,
 }
 
 /// An answer that is not a success.
 #[derive(Debug)]
-pub struct Refused {
-    pub status: StatusCode,
+struct Refused {
+    status: StatusCode,
     message: String,
 }
 
 impl Access {
+    /// The client for kube-apiserver.
     pub fn apiserver(&self) -> anyhow::Result<Client> {
         let kubeconfig = Kubeconfig::read(&self.kubeconfig)?;
         let url = self.apiserver.clone().unwrap_or(kubeconfig.server);
@@ -63,7 +67,7 @@ impl Access {
         })
     }
 
-    pub fn cache(&self, url: &str, authority: Option<PathBuf>) -> anyhow::Result<Client> {
+    pub(super) fn cache(&self, url: &str, authority: Option<PathBuf>) -> anyhow::Result<Client> {
         let url = parse_url(url)?;
         ensure!(url.starts_with("https://"), "{url} must begin with https");
         Ok(Client {
@@ -71,13 +75,26 @@ impl Access {
             kubeconfig: self.kubeconfig.clone(),
             server_name: None,
             authority,
+            front_proxy: None,
         })
     }
 }
 
 impl Client {
-    /// A successful answer, as soon as it begins. The error of any other is a [`Refused`].
-    pub async fn open(&self, path: &str, accept: &str) -> anyhow::Result<Response<Incoming>> {
+    /// The same server, asked as a cache asks it: as the user `tidemark`, named by the front proxy.
+    pub fn through_front_proxy(&self, certificate: PathBuf, key: PathBuf) -> Self {
+        Self {
+            front_proxy: Some([certificate, key]),
+            ..self.clone()
+        }
+    }
+
+    /// A successful answer, as soon as it begins. [`status_of`] tells the status of any other.
+    pub(super) async fn open(
+        &self,
+        path: &str,
+        accept: &str,
+    ) -> anyhow::Result<Response<Incoming>> {
         let opening = async {
             let mut response = self.send(path, accept).await?;
             for _ in 1..MAX_TRIES {
@@ -101,19 +118,25 @@ impl Client {
     }
 
     /// The whole body of a successful answer.
-    pub async fn get(&self, path: &str, accept: &str) -> anyhow::Result<Bytes> {
+    async fn get(&self, path: &str, accept: &str) -> anyhow::Result<Bytes> {
         let body = self.open(path, accept).await?.into_body();
         self.in_time(async { Ok(body.collect().await?.to_bytes()) })
             .await
     }
 
+    /// The text of a successful answer.
+    pub async fn get_text(&self, path: &str) -> anyhow::Result<String> {
+        Ok(String::from_utf8_lossy(&self.get(path, "text/plain, */*").await?).into_owned())
+    }
+
+    /// The document in a successful answer.
     pub async fn get_json(&self, path: &str, accept: &str) -> anyhow::Result<Value> {
         serde_json::from_slice(&self.get(path, accept).await?)
             .with_context(|| format!("{}{path} is not JSON", self.url))
     }
 
     /// Bounds a step of a request, and names this server in its error.
-    pub async fn in_time<T>(
+    pub(super) async fn in_time<T>(
         &self,
         step: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {
@@ -122,7 +145,10 @@ impl Client {
     }
 
     async fn send(&self, path: &str, accept: &str) -> anyhow::Result<Response<Incoming>> {
-        let kubeconfig = Kubeconfig::read(&self.kubeconfig)?;
+        let mut kubeconfig = Kubeconfig::read(&self.kubeconfig)?;
+        if let Some([certificate, key]) = &self.front_proxy {
+            kubeconfig.certificate = Some([PemFile::read(certificate)?, PemFile::read(key)?]);
+        }
         let authorities = match &self.authority {
             Some(file) => PemFile::read(file)?.authorities()?,
             None => kubeconfig.authority.authorities()?,
@@ -140,7 +166,9 @@ impl Client {
         ensure!(has_http2, "it does not serve HTTP/2");
         let agent = concat!("tidemark-check/", env!("CARGO_PKG_VERSION"));
         let mut request = (Request::get(uri).header(ACCEPT, accept)).header(USER_AGENT, agent);
-        if let Some(token) = kubeconfig.token {
+        if self.front_proxy.is_some() {
+            request = request.header(AS_FRONT_PROXY.0, AS_FRONT_PROXY.1);
+        } else if let Some(token) = kubeconfig.token {
             request = request.header(AUTHORIZATION, format!("Bearer {token}"));
         }
         let mut sender = start_http2(stream, drop).await?;

@@ -2,3 +2,5 @@
 
 mod client;
 pub mod verify;
+
+pub use self::client::{Access, Client, status_of};

@@ -81,6 +81,9 @@ pub struct Report {
     /// Why a flag is refused, if kube-apiserver's own flags contradict one.
     #[serde(default)]
     pub refused_flag: Option<String>,
+    /// Whether each read costs a review, only because the cache has no `--authorization-mode`.
+    #[serde(default)]
+    pub lacks_authorization_mode: bool,
     /// Which authorities' clients get 429, because the cache has no probe for them.
     #[serde(default)]
     pub untried_authorities: Option<String>,
@@ -111,6 +114,7 @@ impl Gateway {
         let servers = Arc::new(ApiServers::new(options, security)?);
         let audit = AuditLog::open(
             options.audit_log_path.as_deref(),
+            options.audit_log_rotation,
             metrics.audit_events_lost.clone(),
         )?;
         let routes = Arc::new(Routes::new(memory.clone(), servers.clone()));
@@ -178,6 +182,7 @@ impl Gateway {
             kinds: self.routes.report(),
             refused_flag: self.rights.authorizers.refusal(),
             untried_authorities: self.authorities.problem(),
+            lacks_authorization_mode: self.rights.authorizers.are_undeclared_and_hidden(),
             missing_right: self.resume_points.problem(),
             returned: Vec::from_iter(self.routes.returned()),
         }

@@ -94,6 +94,7 @@ struct Finding {
     reached: Instant,
     asked: Instant,
     flags: Flags,
+    hides_flags: bool,
     /// If it hides its flags, what its metrics have shown in their place.
     in_metrics: Option<Flags>,
     /// None unless its flags and its keys prove which service accounts' tokens it accepts.
@@ -151,6 +152,13 @@ impl Authorizers {
         verifiers
             .all(|other| other == first)
             .then(|| first.clone())?
+    }
+
+    /// Whether a running kube-apiserver hides its flags, and the operator has not named its authorizers.
+    pub fn are_undeclared_and_hidden(&self) -> bool {
+        let findings = self.findings.read();
+        let mut running = findings.values().flatten().filter(|it| it.holds());
+        self.declared == LocalRules::default() && running.any(|it| it.hides_flags)
     }
 
     /// Why `--authorization-mode` is refused, if it is.
@@ -271,6 +279,7 @@ impl Authorizers {
             connection,
             reached: Instant::now(),
             asked: Instant::now(),
+            hides_flags: shown.is_none(),
             flags: shown.unwrap_or_else(|| self.hidden_flags(in_metrics.clone())),
             in_metrics,
             verifier: verifier.map(Arc::new),

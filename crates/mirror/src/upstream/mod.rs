@@ -34,6 +34,7 @@ pub use refill::{Copy, refill};
 pub use replaced::ReplacedVersions;
 pub use retry::{Failures, Patience};
 pub use transfer::Transfer;
+pub use unsuitable::{check_members, check_version};
 pub use versions::{ranges_at, versions_at};
 pub use watch::{Update, Watch, WatchOptions};
 

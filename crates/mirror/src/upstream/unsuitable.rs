@@ -102,6 +102,7 @@ pub fn check_members(url: &str, members: &MemberListResponse) -> Result<(), Unsu
     }
 }
 
+/// Refuses a release of etcd that is known to make the barrier false.
 pub fn check_version(url: &str, version: &str) -> Result<(), Unsuitable> {
     let mut numbers = version
         .split(['.', '-', '+'])

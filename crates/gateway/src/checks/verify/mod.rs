@@ -73,14 +73,16 @@ pub async fn run(options: Options, stop: CancellationToken) -> anyhow::Result<()
     let rounds = async {
         // A mistake in the flags shows in the first round. Later, a server may only be away.
         round(&options, &apiserver, &caches, &tally).await?;
-        while options.repeat {
+        if !options.repeat {
+            return anyhow::Ok(());
+        }
+        loop {
             let earliest_next = Instant::now() + options.watch.min(RETRY_PAUSE);
             if let Err(why) = round(&options, &apiserver, &caches, &tally).await {
                 tally.note_failure("this round", why.into());
             }
             sleep_until(earliest_next).await;
         }
-        anyhow::Ok(())
     };
     stop.run_until_cancelled(rounds).await.transpose()?;
     tally.verdict()

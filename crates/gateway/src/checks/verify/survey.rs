@@ -42,7 +42,7 @@ pub async fn subjects<'a>(
     tally: &Tally,
 ) -> anyhow::Result<Vec<Subject<'a>>> {
     for cache in caches {
-        cache.get("/version", "*/*").await?;
+        cache.get_text("/version").await?;
     }
     let subject = |kind: &Kind, has_protobuf| Subject {
         kind: Kind {

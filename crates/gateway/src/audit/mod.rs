@@ -1,5 +1,7 @@
 //! An audit log of what the cache answers itself, as kube-apiserver writes one at level Metadata.
 
+mod rotation;
+
 use std::fs::{File, OpenOptions};
 use std::io::Write;
 use std::net::IpAddr;
@@ -22,6 +24,7 @@ use tidemark_net::{Account, Peer, RequestInfo, Usage};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio_util::task::task_tracker::{TaskTracker, TaskTrackerToken};
 
+pub use self::rotation::Rotation;
 use crate::attributes::Attributes;
 use crate::body::observed;
 use crate::visit::Visit;
@@ -75,7 +78,7 @@ struct Audited {
 impl AuditLog {
     /// Without a path, reads of secrets still go to standard output. kube-apiserver never sees what
     /// the cache answers, so they would otherwise leave no trace.
-    pub fn open(path: Option<&Path>, lost: Counter) -> anyhow::Result<Self> {
+    pub fn open(path: Option<&Path>, rotation: Rotation, lost: Counter) -> anyhow::Result<Self> {
         let is_for_secrets_only = path.is_none();
         let path = path.filter(|path| *path != "-").map(Path::to_owned);
         if let Some(path) = &path {
@@ -86,7 +89,7 @@ impl AuditLog {
         let counter = lost.clone();
         std::thread::Builder::new()
             .name("audit-log".into())
-            .spawn(move || keep_writing(path, &events, &counter))?;
+            .spawn(move || keep_writing(path, rotation, &events, &counter))?;
         Ok(Self {
             queue,
             room: Semaphore::new(MAX_QUEUED_BYTES).into(),
@@ -347,14 +350,17 @@ fn ends_inside_line(path: &Path) -> std::io::Result<bool> {
     Ok(last != *b"\n")
 }
 
-/// The file is opened for each write, so that it can be rotated by moving it away.
-fn keep_writing(path: Option<PathBuf>, events: &Receiver<Entry>, lost: &Counter) {
-    let mut is_failing = false;
+/// The file is opened for each write, so that another program can rotate it too, by moving it away.
+fn keep_writing(
+    path: Option<PathBuf>,
+    rotation: Rotation,
+    events: &Receiver<Entry>,
+    lost: &Counter,
+) {
+    let (mut is_failing, mut is_rotation_failing) = (false, false);
     while let Ok(first) = events.recv() {
         let waiting = events.try_iter().take(MAX_EVENTS_PER_WRITE);
-        let is_torn =
-            (path.as_deref()).map_or(is_failing, |it| ends_inside_line(it).unwrap_or(false));
-        let mut text = String::from(if is_torn { "\n" } else { "" });
+        let mut text = String::new();
         let (mut lines, mut flushes) = (Vec::new(), Vec::new());
         for entry in std::iter::once(first).chain(waiting) {
             match entry {
@@ -364,6 +370,17 @@ fn keep_writing(path: Option<PathBuf>, events: &Receiver<Entry>, lost: &Counter)
                 }
                 Entry::Flush(flushed) => flushes.push(flushed),
             }
+        }
+        if let Some(path) = &path {
+            // Events are worth more than the limit, so they are written all the same.
+            let rotated = rotation.make_room(path, text.len(), SystemTime::now());
+            if let (Err(error), false) = (&rotated, is_rotation_failing) {
+                tracing::warn!(%error, "cannot rotate the audit log");
+            }
+            is_rotation_failing = rotated.is_err();
+        }
+        if (path.as_deref()).map_or(is_failing, |it| ends_inside_line(it).unwrap_or(false)) {
+            text.insert(0, '\n');
         }
         let written = match &path {
             Some(path) => append_to(path).and_then(|mut file| file.write_all(text.as_bytes())),
@@ -384,7 +401,7 @@ async fn a_flush_includes_the_requests_that_are_still_being_cut_off() {
     let (queue, entries) = channel();
     let log = AuditLog {
         queue,
-        ..AuditLog::open(None, Counter::default()).unwrap()
+        ..AuditLog::open(None, Rotation::default(), Counter::default()).unwrap()
     };
     let request = log.audited(&json!({"verb": "list"}), true);
     let mut flushing = Box::pin(log.flush());
