@@ -71,6 +71,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [old-revisions](old-revisions.md) | Idle collections, and pages from before the window |
 | [protobuf](protobuf.md) | Storing, serving and converting Kubernetes' protobuf |
 | [converting-once](converting-once.md) | A large list in JSON proves that its objects convert, and converts them as it sends |
+| [gaining-trust](gaining-trust.md) | `tidemark preflight` and `tidemark verify` |
 | [large-answers](large-answers.md) | Shards, rendering ahead, and compressing a live stream once |
 | [gzip](gzip.md) | A deflate encoder of our own, and one reader on many cores |
 | [equal-kinds](equal-kinds.md) | Comparing each kind with kube-apiserver's, which sampling could not keep true |

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use axum::body::Body;
 use bytes::Bytes;
-use http::header::{ACCEPT, AUTHORIZATION, RETRY_AFTER, USER_AGENT};
+use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER, USER_AGENT};
 use http::{Request, Response, StatusCode, Uri};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -18,13 +18,14 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::apiservers::handshake::start_http2;
-use crate::apiservers::{AS_FRONT_PROXY, Kubeconfig, client_config};
+use crate::apiservers::{AS_FRONT_PROXY, JSON, Kubeconfig, client_config};
 use crate::protobuf::{text, unwrap_envelope};
 
 /// kube-apiserver ends a request that is no watch after a minute.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(70);
 /// A server that says "too many requests" this often in a row has other work to do.
 const MAX_TRIES: usize = 10;
+const WHO_AM_I: &str = "/apis/authentication.k8s.io/v1/selfsubjectreviews";
 
 /// Where kube-apiserver is, and as whom to read.
 #[derive(clap::Args)]
@@ -81,12 +82,29 @@ impl Access {
 }
 
 impl Client {
-    /// The same server, asked as a cache asks it: as the user `tidemark`, named by the front proxy.
-    pub fn through_front_proxy(&self, certificate: PathBuf, key: PathBuf) -> Self {
-        Self {
+    /// Fails unless this certificate may name the user `tidemark`, as a cache does with it.
+    pub async fn check_front_proxy(
+        &self,
+        certificate: PathBuf,
+        key: PathBuf,
+    ) -> anyhow::Result<()> {
+        let as_cache = Self {
             front_proxy: Some([certificate, key]),
             ..self.clone()
-        }
+        };
+        let asking = async {
+            let question = Request::post(WHO_AM_I).header(CONTENT_TYPE, JSON);
+            let answer = as_cache.send(question.body("{}".into())?).await?;
+            let status = answer.status();
+            ensure!(status.is_success(), "it answers {status}");
+            let review: Value = serde_json::from_slice(&answer.collect().await?.to_bytes())?;
+            let user = review["status"]["userInfo"]["username"]
+                .as_str()
+                .unwrap_or_default();
+            ensure!(AS_FRONT_PROXY.1 == user, "it takes the caller for {user:?}");
+            Ok(())
+        };
+        self.in_time(asking).await
     }
 
     /// A successful answer, as soon as it begins. [`status_of`] tells the status of any other.
@@ -95,8 +113,13 @@ impl Client {
         path: &str,
         accept: &str,
     ) -> anyhow::Result<Response<Incoming>> {
+        let request = || {
+            Request::get(path)
+                .header(ACCEPT, accept)
+                .body(Body::empty())
+        };
         let opening = async {
-            let mut response = self.send(path, accept).await?;
+            let mut response = self.send(request()?).await?;
             for _ in 1..MAX_TRIES {
                 if response.status() != StatusCode::TOO_MANY_REQUESTS {
                     break;
@@ -104,7 +127,7 @@ impl Client {
                 let hint = response.headers().get(RETRY_AFTER);
                 let seconds = hint.and_then(|it| it.to_str().ok()?.parse().ok());
                 sleep(Duration::from_secs(seconds.unwrap_or(1))).await;
-                response = self.send(path, accept).await?;
+                response = self.send(request()?).await?;
             }
             match response.status() {
                 status if status.is_success() => Ok(response),
@@ -144,7 +167,7 @@ impl Client {
         (outcome.and_then(|it| it)).with_context(|| format!("cannot read from {}", self.url))
     }
 
-    async fn send(&self, path: &str, accept: &str) -> anyhow::Result<Response<Incoming>> {
+    async fn send(&self, mut request: Request<Body>) -> anyhow::Result<Response<Incoming>> {
         let mut kubeconfig = Kubeconfig::read(&self.kubeconfig)?;
         if let Some([certificate, key]) = &self.front_proxy {
             kubeconfig.certificate = Some([PemFile::read(certificate)?, PemFile::read(key)?]);
@@ -155,7 +178,7 @@ impl Client {
         };
         let mut tls = client_config(&Arc::new(authorities), kubeconfig.certificate.as_ref())?;
         tls.alpn_protocols = vec![b"h2".into()];
-        let uri: Uri = format!("{}{path}", self.url).parse()?;
+        let uri: Uri = format!("{}{}", self.url, request.uri()).parse()?;
         let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
         let name = ServerName::try_from(self.server_name.as_deref().unwrap_or(host).to_owned())?;
 
@@ -165,14 +188,20 @@ impl Client {
         let has_http2 = stream.get_ref().1.alpn_protocol().is_some();
         ensure!(has_http2, "it does not serve HTTP/2");
         let agent = concat!("tidemark-check/", env!("CARGO_PKG_VERSION"));
-        let mut request = (Request::get(uri).header(ACCEPT, accept)).header(USER_AGENT, agent);
+        *request.uri_mut() = uri;
+        let headers = request.headers_mut();
+        headers.insert(USER_AGENT, agent.parse()?);
         if self.front_proxy.is_some() {
-            request = request.header(AS_FRONT_PROXY.0, AS_FRONT_PROXY.1);
+            headers.extend([AS_FRONT_PROXY]);
         } else if let Some(token) = kubeconfig.token {
-            request = request.header(AUTHORIZATION, format!("Bearer {token}"));
+            let bearer = format!("Bearer {token}").parse();
+            headers.insert(
+                AUTHORIZATION,
+                bearer.context("the token of --kubeconfig is not one line")?,
+            );
         }
         let mut sender = start_http2(stream, drop).await?;
-        Ok(sender.send_request(request.body(Body::empty())?).await?)
+        Ok(sender.send_request(request).await?)
     }
 }
 

@@ -86,9 +86,8 @@ async fn check_front_proxy(apiserver: &Client, flags: &Flags, findings: &mut Fin
     else {
         return findings.problem("kube-apiserver has no --proxy-client-cert-file. Set up its aggregation layer, whose certificate a cache uses too");
     };
-    let as_cache = apiserver.through_front_proxy(certificate.into(), key.into());
-    match as_cache.get_text("/api").await {
-        Ok(_) => findings.check(Ok(format!("kube-apiserver takes users' names from {certificate}"))),
+    match apiserver.check_front_proxy(certificate.into(), key.into()).await {
+        Ok(()) => findings.check(Ok(format!("kube-apiserver takes users' names from {certificate}"))),
         Err(why) => findings.problem(&format!(
             "{certificate} cannot name a user: {why:#}. Check kube-apiserver's --requestheader-client-ca-file, \
              --requestheader-allowed-names and --requestheader-username-headers=X-Remote-User"
