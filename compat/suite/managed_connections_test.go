@@ -181,10 +181,10 @@ func TestManagedClusterTrustsNoConnectionForAnother(t *testing.T) {
 		}
 		nuts, bolts, screws := defineTwice(t, "nut"), defineTwice(t, "bolt"), defineTwice(t, "screw")
 		run := func(name string, test func(*testing.T, managedReader, *processProxy)) {
-			proxy := new(processProxy)
-			cache := proxy.startCache(t, cluster)
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
+				proxy := new(processProxy)
+				cache := proxy.startCache(t, cluster)
 				test(t, managedReader{t, client, cache.HTTP}, proxy)
 			})
 		}

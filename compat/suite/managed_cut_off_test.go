@@ -102,7 +102,7 @@ func startCacheBehind(t *testing.T, cluster *harness.Managed, server *httptest.S
 	t.Cleanup(server.Close)
 	authority := filepath.Join(t.TempDir(), "ca.crt")
 	require.NoError(t, os.WriteFile(authority, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
-	cache := cluster.StartCaches(1)[0]
+	cache := cluster.For(t).StartCaches(1)[0]
 	cache.Crash()
 	cache.Argv[slices.Index(cache.Argv, "--kubeconfig")+1] = harness.TokenKubeconfig(t, server.URL, authority, cluster.Kubectl("create token -n tidemark tidemark"))
 	cache.Argv = append(cache.Argv, "--balancer-passes-tcp")

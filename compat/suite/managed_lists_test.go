@@ -145,10 +145,10 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			"resourceRules":[{"verbs":["list"],"apiGroups":[""],"resources":["pods"],"clusterScope":true}]}]}}`)
 		other := cluster.StartCaches(1)[0]
 		run := func(name string, test func(*testing.T, managedReader, *processProxy)) {
-			proxy := new(processProxy)
-			cache := proxy.startCache(t, cluster)
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
+				proxy := new(processProxy)
+				cache := proxy.startCache(t, cluster)
 				test(t, managedReader{t, client, cache.HTTP}, proxy)
 			})
 		}

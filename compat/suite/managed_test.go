@@ -108,9 +108,9 @@ func TestManagedClusterNeedsOnlyTheRightsToListAndWatch(t *testing.T) {
 		cluster.Kubectl("create clusterrolebinding more --clusterrole=more --serviceaccount=tidemark:tidemark")
 		client, kubeconfig := sure(rest.HTTPClientFor(cluster.TokenConfig("", token))), harness.Kubeconfig(t, cluster.URL(), cluster.Admin)
 		run := func(name string, test func(*testing.T, managedReader, *harness.Server, func(stdin, args string) string)) {
-			cache := cluster.StartCaches(1)[0]
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
+				cache := cluster.For(t).StartCaches(1)[0]
 				test(t, managedReader{t, client, cache.HTTP}, cache, kubectlFor(t, kubeconfig))
 			})
 		}

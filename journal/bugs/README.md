@@ -1077,3 +1077,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Eight tests failed now and then](tests_that_failed_now_and_then.md)
 - [Checks that had been loosened, and fixes that no test forced](loosened_checks.md)
 - [A process could open only 48 ports, so the tests failed on many cores](many_ports_exhaust_descriptors.md)
+- [Two tests held most of the suite's ports, and failed on a busy machine](managed_tests_hold_most_ports.md)

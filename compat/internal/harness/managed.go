@@ -36,6 +36,13 @@ func (c *ControlPlane) Install() *Managed {
 	return m
 }
 
+// For gives the same cluster to a subtest, so that the caches which that starts end with it, and free their ports.
+func (m *Managed) For(t T) *Managed {
+	plane, managed := *m.ControlPlane, *m
+	plane.t, managed.ControlPlane = t, &plane
+	return &managed
+}
+
 // Kubectl runs as an administrator, straight at kube-apiserver.
 func (m *Managed) Kubectl(args string) string {
 	return strings.TrimSpace(MustRun(m.t, "", Kubectl(m.t, Kubeconfig(m.t, m.Balancer, m.Admin), strings.Fields(args)...)...))
