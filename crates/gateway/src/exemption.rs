@@ -8,11 +8,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Sum;
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
+use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tidemark_kube::own_keys::OWN_NAME;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::floor::{defaults_in, defaults_since, write_own_key};
@@ -90,25 +93,21 @@ impl Removal {
     }
 }
 
-/// What came of comparing the builds of one removal with a remaining one.
+/// What came of comparing an old build's [`ShownForms`] with another build's list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Verdict {
-    pub old: BTreeSet<String>,
-    pub new: String,
-    /// The revisions of the removal before, and of this one. It is about the resumes from between the two.
-    pub from: i64,
-    pub removed_at: i64,
-    /// Every version that is live at the removal, and was written up to this revision, looks the same
-    /// under all of them. `None` if some does not, or could not be compared.
-    pub equal_through: Option<i64>,
+pub(crate) struct Comparison {
+    /// The name of the other build's defaults.
+    pub with: String,
+    pub revision: i64,
+    /// It is false too if the revision could not be listed.
+    pub are_equal: bool,
 }
 
-/// What the store has noted of one kind in one version, in JSON.
+/// What the store has noted of one kind in one version, in JSON. Both maps are by the name of the old defaults.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FormsNote {
-    /// By the name of the defaults.
     pub(crate) shown: BTreeMap<String, ShownForms>,
-    pub(crate) verdict: Option<Verdict>,
+    pub(crate) compared: BTreeMap<String, Comparison>,
 }
 
 impl FormsNote {
@@ -125,6 +124,16 @@ impl FormsNote {
     /// Whether there is anything to compare the defaults `name` with.
     pub fn has_other_than(&self, name: &str) -> bool {
         self.shown.keys().any(|it| it != name)
+    }
+
+    /// Whether the defaults `old` have been noted from `since` on, and nobody has compared that note.
+    pub fn awaits_comparison(&self, old: &str, since: i64) -> bool {
+        self.shown.get(old).is_some_and(|it| it.revision >= since) && self.comparison(old).is_none()
+    }
+
+    pub(crate) fn comparison(&self, old: &str) -> Option<&Comparison> {
+        let noted = self.shown.get(old)?;
+        (self.compared.get(old)).filter(|it| it.revision == noted.revision)
     }
 
     pub(crate) fn in_state(state: &dyn State, kind: &KindName) -> Self {
@@ -152,9 +161,12 @@ impl FormsNote {
     }
 }
 
-/// Notes how the cache shows a kind at present, so that the next build can be compared with that.
-pub async fn note_shown_forms(memory: &dyn Memory, kind: &KindName) {
-    let Some((name, forms)) = memory.shown_forms(kind).await else {
+/// The name of the defaults that a kind was shown with at some moment, and the digest of its objects then.
+pub type Hashing = BoxFuture<'static, Option<(String, ShownForms)>>;
+
+/// Notes how the cache has shown a kind, so that the next build can be compared with that.
+pub async fn note_shown_forms(memory: &dyn Memory, kind: &KindName, hashing: Option<Hashing>) {
+    let Some((name, forms)) = async { hashing?.await }.await else {
         return;
     };
     let enter = |note: &mut FormsNote, state: &dyn State| {
@@ -162,12 +174,66 @@ pub async fn note_shown_forms(memory: &dyn Memory, kind: &KindName) {
         let mut of_use = defaults_in(state);
         of_use.extend(last_removal.into_iter().flat_map(|it| it.removed));
         note.shown.retain(|other, _| of_use.contains(other));
+        note.compared.retain(|other, _| of_use.contains(other));
         let noted = note.shown.entry(name.clone()).or_insert(forms);
         if noted.revision < forms.revision {
             *noted = forms;
         }
     };
     FormsNote::amend(memory, kind, enter).await;
+}
+
+/// Whether a kind's watches may pass one removal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Verdict {
+    /// The revision of the removal.
+    pub removed_at: i64,
+    /// Without one, none may.
+    pub exemption: Option<Exemption>,
+}
+
+/// The revisions for which the removed builds are known to show a kind as a remaining one does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Exemption {
+    /// That of the removal before. Nothing is said about a client from before it.
+    pub from: i64,
+    /// It covers every version that is live at the removal, and was written up to this revision.
+    pub through: i64,
+}
+
+/// The verdicts for one history: on the last removal before its start, and on each later one.
+#[derive(Debug, Default)]
+pub struct Verdicts {
+    all: watch::Sender<Vec<Verdict>>,
+    /// The revision of the last, which every read of a watch asks for.
+    last_removal: AtomicI64,
+}
+
+impl Verdicts {
+    /// Adds the verdict on a later removal.
+    pub fn add(&self, verdict: Verdict) {
+        self.all.send_modify(|all| {
+            all.push(verdict);
+            self.last_removal.store(verdict.removed_at, SeqCst);
+        });
+    }
+
+    /// The revision of the last removal that has one.
+    pub fn last_removal(&self) -> i64 {
+        self.last_removal.load(SeqCst)
+    }
+
+    /// Those on the removals after `revision`, oldest first.
+    pub fn after(&self, revision: i64) -> Vec<Verdict> {
+        let all = self.all.borrow();
+        Vec::from_iter(all.iter().copied().filter(|it| it.removed_at > revision))
+    }
+
+    /// Returns once there is such a verdict.
+    pub async fn wait_for_one_after(&self, revision: i64) {
+        let is_there = |all: &Vec<Verdict>| all.iter().any(|it| it.removed_at > revision);
+        _ = self.all.subscribe().wait_for(is_there).await;
+    }
 }
 
 #[test]
@@ -184,9 +250,9 @@ fn a_digest_tells_sets_of_objects_apart_but_not_their_order() {
 fn the_first_format_of_the_notes_stays_readable() {
     let note = FormsNote::decode(
         br#"{"shown":{"a":{"revision":7,"digest":"000000000000000000000000000000ff"}},
-        "verdict":{"old":["a"],"new":"b","from":0,"removed_at":9,"equal_through":7}}"#,
+        "compared":{"a":{"with":"b","revision":7,"are_equal":true}}}"#,
     );
     assert_eq!(note.shown["a"].digest, Digest(255));
-    assert_eq!(note.verdict.unwrap().equal_through, Some(7));
+    assert!(note.comparison("a").unwrap().are_equal);
     assert_eq!(FormsNote::decode(b"{"), FormsNote::default());
 }

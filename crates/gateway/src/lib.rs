@@ -42,7 +42,9 @@ pub use apiservers::{Awaited, OtherCaches, Reach, ServerReport};
 pub use attributes::is_long_running;
 pub use audit::AuditLog;
 pub use body::holding;
-pub use exemption::{Digest, FormsNote, Removal, ShownForms};
+pub use exemption::{
+    Digest, Exemption, FormsNote, Hashing, Removal, ShownForms, Verdict, Verdicts,
+};
 pub use fallback::WATCHES_OUTLAST_STORE;
 pub use floor::FloorNote;
 pub use flow_control::Seat;

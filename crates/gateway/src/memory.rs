@@ -14,7 +14,7 @@ use tidemark_replica::Validity;
 use tokio::sync::watch;
 
 use crate::apiservers::JSON;
-use crate::exemption::ShownForms;
+use crate::exemption::Hashing;
 use crate::kinds::{self, PROTOBUF};
 use crate::reflection::Reflection;
 use crate::rights;
@@ -201,9 +201,9 @@ pub trait Memory: Send + Sync + 'static {
     /// Lets go of all defaults at once, since the cache is stopping.
     async fn release_defaults(&self) {}
 
-    /// The name of the defaults that a kind is shown with, and the digest of its latest state. There is
-    /// none without a state, or if processes with the same defaults may show the kind otherwise.
-    async fn shown_forms(&self, _kind: &KindName) -> Option<(String, ShownForms)> {
+    /// The hashing of a kind's present state. There is none without a state, or if processes with the same
+    /// defaults may show the kind otherwise.
+    fn shown_forms(&self, _kind: &KindName) -> Option<Hashing> {
         None
     }
 

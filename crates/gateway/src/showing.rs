@@ -173,9 +173,8 @@ pub struct Defaults {
     pub name: String,
     /// See [`Recording::Since`].
     pub since: i64,
-    /// A resume from below `since` may hold the forms of a removed build. Those that were written up to
-    /// this revision look the same with these defaults. It counts only if the history reaches below `since`.
-    pub compared_through: i64,
+    /// Whether its watches may pass that removal, and the later ones.
+    pub verdicts: Arc<crate::Verdicts>,
 }
 
 /// Whether the store's record has some defaults.
@@ -185,6 +184,8 @@ pub enum Recording {
     Pending,
     /// It has. Clients of revisions before this one may hold others, which no cache serves any more.
     Since(i64),
+    /// The same. And nobody holds these others any more, which are removed once the kinds have been compared.
+    Comparing(i64, Vec<String>),
     /// The record has to change, and the store will not let it, for this reason.
     Refused(String),
 }

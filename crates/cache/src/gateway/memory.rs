@@ -10,8 +10,8 @@ use http::header::ACCEPT;
 use http::request::Parts;
 use http::{HeaderMap, Response};
 use tidemark_gateway::{
-    Ending, HistoryEnded, Kind, KindFailing, KindName, Memory, OwnToken, Position, Recording,
-    ShownForms, State, Supply, early_prefixes, is_long_running,
+    Ending, Hashing, HistoryEnded, Kind, KindFailing, KindName, Memory, OwnToken, Position,
+    Recording, State, Supply, early_prefixes, is_long_running,
 };
 use tidemark_history::{HistoryId, KeyRange, Revision, Topic};
 use tidemark_kube::{
@@ -172,7 +172,7 @@ impl GatewayMemory {
         let excerpt = Excerpt::start(mirror.clone(), ranges.collect());
         Self {
             built_in,
-            defaults: HeldDefaults::new(mirror.clone(), excerpt.clone(), keys),
+            defaults: HeldDefaults::new(mirror.clone(), excerpt.clone(), keys, cache.clone()),
             excerpt,
             root: root.into(),
             window,
@@ -362,8 +362,8 @@ impl Memory for GatewayMemory {
         self.defaults.release_all().await;
     }
 
-    async fn shown_forms(&self, kind: &KindName) -> Option<(String, ShownForms)> {
-        self.cache.shown_kinds.get(kind)?.forms().await
+    fn shown_forms(&self, kind: &KindName) -> Option<Hashing> {
+        self.cache.shown_kinds.get(kind)?.hash_forms()
     }
 
     async fn put_own_key(

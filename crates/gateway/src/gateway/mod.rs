@@ -327,7 +327,9 @@ impl Gateway {
         let kinds = self.routes.report().into_iter();
         let kinds = Vec::from_iter(kinds.map(|it| (it.resource, it.version)));
         let leaving = async {
-            join_all(kinds.iter().map(|it| note_shown_forms(&*self.memory, it))).await;
+            let memory = &*self.memory;
+            let note = |kind| note_shown_forms(memory, kind, memory.shown_forms(kind));
+            join_all(Vec::from_iter(kinds.iter().map(note))).await;
             self.memory.release_defaults().await;
         };
         _ = tokio::time::timeout(LAST_NOTES_PATIENCE, leaving).await;

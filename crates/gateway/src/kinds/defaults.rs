@@ -18,7 +18,7 @@ use http::StatusCode;
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::string;
 use crate::Defaults;
@@ -37,12 +37,7 @@ const REMEMBERED_PROCESSES: usize = 64;
 
 /// Asks each process once, however many kinds are followed there.
 #[derive(Default)]
-pub struct KnownDefaults {
-    /// The process that was met last comes first.
-    processes: Mutex<VecDeque<(Pinned, Arc<OnceCell<String>>)>>,
-    /// The name of the defaults that a kind has last left, and when.
-    pub last_left: Mutex<Option<(String, Instant)>>,
-}
+pub struct KnownDefaults(Mutex<VecDeque<(Pinned, Arc<OnceCell<String>>)>>);
 
 impl KnownDefaults {
     pub async fn of(&self, source: &Pinned) -> anyhow::Result<String> {
@@ -52,7 +47,7 @@ impl KnownDefaults {
 
     /// Those of the process that was met last at `server`, if it has named them.
     pub fn last_known_at(&self, server: &Server) -> Option<String> {
-        let known = self.processes.lock();
+        let known = self.0.lock();
         let (_, name) = (known.iter()).find(|(it, _)| std::ptr::eq(it.server(), server))?;
         name.get().cloned()
     }
@@ -74,7 +69,7 @@ impl KnownDefaults {
     }
 
     fn entry(&self, source: &Pinned) -> Arc<OnceCell<String>> {
-        let mut known = self.processes.lock();
+        let mut known = self.0.lock();
         if let Some((_, name)) = known
             .iter()
             .find(|(other, _)| other.is_same_process(source))

@@ -26,7 +26,7 @@ use super::listing::list;
 use super::location::{Failure, Location, confirm_override, locate, shares_prefix};
 use super::reason::Reason;
 use super::schema::Shape;
-use super::upgrade;
+use super::upgrade::{self, Judge};
 use super::wire::{Event, Wire};
 use super::{LongPast, Shared};
 use crate::apiservers::{OtherCaches, Pinned, Query, Server};
@@ -36,7 +36,7 @@ use crate::returned::{WHY_REFUSED, mark, mark_key, was_elsewhere};
 use crate::showing::{
     Defaults, Ending, ListOffer, Loss, Recording, Showing, StoredDefinition, Supply,
 };
-use crate::{Kind, State};
+use crate::{Kind, State, Verdicts};
 
 /// A kube-apiserver needs seconds to get ready, so its return is noticed before it is.
 const RETRY: Duration = Duration::from_millis(200);
@@ -114,6 +114,7 @@ struct Run<'a> {
     may_take_reads: CancellationToken,
     has_met_other_schema: AtomicBool,
     has_stopped_holding: AtomicBool,
+    verdicts: Arc<Verdicts>,
 }
 
 impl Supplier {
@@ -180,6 +181,7 @@ impl Supplier {
                 may_take_reads: CancellationToken::new(),
                 has_met_other_schema: false.into(),
                 has_stopped_holding: false.into(),
+                verdicts: Arc::default(),
             };
             if !is_unrecorded {
                 run.may_take_reads.cancel();
@@ -493,8 +495,7 @@ impl Run<'_> {
         if shared.defaults.of(source).await.map_err(Failure::Refused)? == held {
             return Ok(());
         }
-        upgrade::leave(shared, kind, held).await;
-        defaults.lock().take();
+        upgrade::leave(shared, kind, defaults.lock().take());
         Err(self.begin_anew())
     }
 
@@ -509,7 +510,8 @@ impl Run<'_> {
     }
 
     /// Lets a new history begin once the store has recorded the defaults of `source`. It runs beside
-    /// the first list, because a busy kube-apiserver may take a second to name its gates.
+    /// the first list, because a busy kube-apiserver may take a second to name its gates. Then it gives
+    /// the history a verdict on each removal of other defaults.
     async fn hold_defaults(&self, source: &Pinned) -> Result<Infallible, Failure> {
         let Supplier {
             shared,
@@ -526,33 +528,39 @@ impl Run<'_> {
         let first = first_floor(shared).await;
         let floor =
             (self.record_floor().await).map_err(|why| Failure::Found(Reason::Unrecorded(why)))?;
+        let judge = Judge {
+            shared,
+            kind,
+            source,
+            name: &name,
+        };
         loop {
             let current = recording.borrow_and_update().clone();
             if let Recording::Refused(why) = current {
                 return Err(Failure::Found(Reason::Unrecorded(why)));
             }
-            if let Recording::Since(since) = current
-                && self.defined_at.lock().is_some()
-                && !upgrade::is_removal_coming(shared, since).await
+            if let Recording::Since(since) | Recording::Comparing(since, _) = current
+                && (self.defined_at.lock().is_some() || self.verdicts.last_removal() < since)
             {
                 let redefined = self.supplier.defined_at.get(shared).unwrap_or(0);
                 let defined_at = redefined.max(local_since).max(floor);
                 shared.routes.note_defined_at(kind, defined_at.max(since));
-                let (defined_at, name) = (defined_at.max(first), name.clone());
-                let exemption =
-                    upgrade::exemption(shared, kind, (source, &name), since, defined_at);
-                let (from, compared_through) =
-                    (exemption.await).map_or((since, since), |it| (it.from, it.compared_through));
-                _ = self.archive.defaults.set((shared.clone(), name.clone()));
-                let defaults = Defaults {
-                    name,
-                    since,
-                    compared_through,
-                };
+                let verdict = judge.verdict(since, defined_at.max(first)).await;
+                self.verdicts.add(verdict);
                 if let Some(announcer) = self.defined_at.lock().take() {
-                    _ = announcer.send((defined_at.max(from), defaults));
+                    let from = verdict.exemption.map_or(since, |it| it.from);
+                    _ = self.archive.defaults.set((shared.clone(), name.clone()));
+                    let defaults = Defaults {
+                        name: name.clone(),
+                        since,
+                        verdicts: self.verdicts.clone(),
+                    };
+                    _ = announcer.send((defined_at.max(first).max(from), defaults));
+                    self.may_take_reads.cancel();
                 }
-                self.may_take_reads.cancel();
+            }
+            if let Recording::Comparing(since, old) = current {
+                judge.prepare(&old, since).await;
             }
             recording.changed().await.context("the cache has stopped")?;
         }

@@ -2,37 +2,30 @@
 //! [exempt](crate::exemption) from the relist at the end of the upgrade.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidemark_kube::Definition;
 use tidemark_net::threads::run_pooled;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::Shared;
 use super::defaults::{minor_in, release_in};
 use super::listing::list;
-use crate::Kind;
+use super::location::Failure;
 use crate::apiservers::{Pinned, Server};
-use crate::exemption::{Digest, FormsNote, Removal, ShownForms, Verdict, note_shown_forms};
-use crate::floor::{defaults_in, defaults_since};
+use crate::exemption::{
+    Comparison, Digest, Exemption, FormsNote, Removal, ShownForms, Verdict, note_shown_forms,
+};
+use crate::floor::defaults_in;
 use crate::memory::current_state;
+use crate::{Kind, List, State};
 
-/// How long the other kinds and caches have to leave a build, after the last kind of this cache that did.
-const REMOVAL_PATIENCE: Duration = Duration::from_secs(1);
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// The kind's readers wait meanwhile, but their own lists would take longer.
+/// The kind's readers may be waiting, but their own lists would take longer.
 const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 const LIST_ATTEMPTS: usize = 4;
 const LIST_PAUSE: Duration = Duration::from_millis(250);
-
-/// What a kind is exempt from.
-pub struct Exemption {
-    /// A watch may resume from this revision on.
-    pub from: i64,
-    /// See [`Defaults::compared_through`](crate::Defaults::compared_through).
-    pub compared_through: i64,
-}
 
 /// The servers in the order in which a kind should try them. It stays with the defaults that it `held`
 /// for as long as a ready server has those, and a new kind joins the other caches. So its watches end
@@ -58,95 +51,103 @@ pub async fn servers_in_order(shared: &Shared, held: Option<String>) -> Vec<&Ser
     servers
 }
 
-/// Call before the kind lets go of the defaults `name`, so that its note is there when they are removed.
-pub async fn leave(shared: &Shared, kind: &Kind, name: String) {
-    note_shown_forms(&*shared.memory, &kind.name()).await;
-    *shared.defaults.last_left.lock() = Some((name, Instant::now()));
+/// Notes how the kind has been shown up to now. It keeps the `hold` on those defaults meanwhile, so that
+/// the note is there when they are removed.
+pub fn leave(shared: &Shared, kind: &Kind, hold: impl Send + 'static) {
+    let (memory, kind) = (shared.memory.clone(), kind.name());
+    let hashing = memory.shown_forms(&kind);
+    tokio::spawn(async move {
+        note_shown_forms(&*memory, &kind, hashing).await;
+        drop(hold);
+    });
 }
 
-/// Waits a little for the defaults that the cache has just left to be removed, and returns whether the
-/// record has had a removal after `since`. A history that began before that would end its watches once
-/// more, and would take them past the revision up to which the builds can be compared.
-pub async fn is_removal_coming(shared: &Shared, since: i64) -> bool {
-    loop {
-        let left = shared.defaults.last_left.lock().clone();
-        let Some(((name, left_at), state)) = left.zip(shared.memory.last_state()) else {
-            return false;
+/// Compares old builds with one process of the build that shows a kind now.
+pub struct Judge<'a> {
+    pub shared: &'a Shared,
+    pub kind: &'a Kind,
+    pub source: &'a Pinned,
+    /// The name of its defaults.
+    pub name: &'a str,
+}
+
+impl Judge<'_> {
+    /// Does the slow part of the coming verdict on the defaults `old`, while no reader waits for it.
+    pub async fn prepare(&self, old: &[String], since: i64) {
+        for old in old {
+            self.equal_through(old, since..i64::MAX).await;
+        }
+    }
+
+    /// The verdict on the last removal, for a kind that has had its definition since `defined_at`.
+    pub async fn verdict(&self, removed_at: i64, defined_at: i64) -> Verdict {
+        let exemption = async {
+            let Removal { removed, previous } =
+                Removal::at(&*self.shared.memory.last_state()?, removed_at)?;
+            let (from, mut through) = (previous, removed_at);
+            for old in &removed {
+                let of_use = from.max(defined_at)..removed_at;
+                through = through.min(self.equal_through(old, of_use).await?);
+            }
+            Some(Exemption { from, through })
         };
-        if defaults_since(&*state).is_some_and(|it| it > since) {
-            return true;
-        } else if left_at.elapsed() > REMOVAL_PATIENCE || !defaults_in(&*state).contains(&name) {
-            return false;
+        Verdict {
+            removed_at,
+            exemption: exemption.await,
         }
-        drop(state);
-        sleep(POLL_INTERVAL).await;
     }
-}
 
-/// Whether watches may get across the removal at `removed_at`, in a history that `source` shows with the
-/// defaults `name`. The kind has had its present definition since `defined_at`.
-pub async fn exemption(
-    shared: &Shared,
-    kind: &Kind,
-    (source, name): (&Pinned, &str),
-    removed_at: i64,
-    defined_at: i64,
-) -> Option<Exemption> {
-    (defined_at < removed_at).then_some(())?;
-    let (removal, note) = {
-        let state = shared.memory.last_state()?;
-        let note = FormsNote::in_state(&*state, &kind.name());
-        (Removal::at(&*state, removed_at)?, note)
-    };
-    let from = removal.previous;
-    let is_about_it = |verdict: &Verdict| verdict.removed_at == removed_at;
-    let compared_through = match note.verdict.filter(is_about_it) {
-        Some(verdict) => verdict.equal_through,
-        None => {
-            let is_of_use = |it: &ShownForms| (from..removed_at).contains(&it.revision);
-            let noted = |old: &String| note.shown.get(old).copied().filter(is_of_use);
-            let noted: Vec<_> = removal.removed.iter().map(noted).collect::<Option<_>>()?;
-            let is_json_alike = (removal.removed.iter()).all(|old| is_json_alike(kind, old, name));
-            let are_equal = is_json_alike && shows_all(kind, source, &noted).await?;
-            let verdict = Verdict {
-                old: removal.removed,
-                new: name.into(),
-                from,
-                removed_at,
-                equal_through: (noted.iter().map(|it| it.revision).min()).filter(|_| are_equal),
-            };
-            record(shared, kind, &verdict).await;
-            verdict.equal_through
+    /// The revision of the note about `old`, if that is `of_use` and a build in the record shows the same.
+    async fn equal_through(&self, old: &str, of_use: Range<i64>) -> Option<i64> {
+        let (memory, kind) = (&*self.shared.memory, self.kind.name());
+        let (note, recorded) = {
+            let state = memory.last_state()?;
+            (FormsNote::in_state(&*state, &kind), defaults_in(&*state))
+        };
+        let forms = *(note.shown.get(old)).filter(|it| of_use.contains(&it.revision))?;
+        if let Some(known) = (note.comparison(old)).filter(|it| recorded.contains(&it.with)) {
+            return known.are_equal.then_some(forms.revision);
         }
-    };
-    // An earlier comparison says nothing of the present definition.
-    let compared_through = compared_through.filter(|it| *it >= defined_at)?;
-    Some(Exemption {
-        from,
-        compared_through,
-    })
-}
-
-async fn record(shared: &Shared, kind: &Kind, verdict: &Verdict) {
-    let (resource, through) = (kind.resource(), verdict.equal_through);
-    match through {
-        Some(through) => tracing::info!(
+        let are_equal = is_json_alike(self.kind, old, self.name) && self.shows(forms).await?;
+        let (resource, revision) = (&kind.0, forms.revision);
+        tracing::info!(
             resource,
-            through,
-            "kube-apiserver's new build shows a kind as the old one did, so its informers resume"
-        ),
-        None => tracing::info!(
-            resource,
-            "kube-apiserver's new build may show a kind otherwise, so its informers list again"
-        ),
+            revision,
+            are_equal,
+            "compared a kind with kube-apiserver's earlier build"
+        );
+        let comparison = Comparison {
+            with: self.name.into(),
+            revision,
+            are_equal,
+        };
+        let enter = |note: &mut FormsNote, _: &dyn State| {
+            let rank = |it: &Comparison| (it.revision, it.are_equal);
+            if note.compared.get(old).map(rank) < Some(rank(&comparison)) {
+                note.compared.insert(old.into(), comparison.clone());
+            }
+        };
+        FormsNote::amend(memory, &kind, enter).await;
+        are_equal.then_some(revision)
     }
-    let enter = |note: &mut FormsNote, _: &dyn crate::State| {
-        let rank = |it: &Verdict| (it.removed_at, it.equal_through);
-        if note.verdict.as_ref().map(rank) < Some(rank(verdict)) {
-            note.verdict = Some(verdict.clone());
+
+    /// Whether the process lists just these forms. `None` if it does not answer, since another may.
+    async fn shows(&self, forms: ShownForms) -> Option<bool> {
+        let mut is_refused = false;
+        for _ in 0..LIST_ATTEMPTS {
+            let listing = list(self.kind, self.source, Some(forms.revision));
+            match timeout(LIST_TIMEOUT, listing).await.ok()? {
+                Ok(List { items, .. }) => {
+                    let each = items.into_iter().map(|it| Digest::of(&it.object));
+                    let digest: Digest = run_pooled(async move { each.sum() }).await;
+                    return Some(digest == forms.digest);
+                }
+                Err(failure) => is_refused = !matches!(failure, Failure::Unanswered(_)),
+            }
+            sleep(LIST_PAUSE).await;
         }
-    };
-    FormsNote::amend(&*shared.memory, &kind.name(), enter).await;
+        is_refused.then_some(false)
+    }
 }
 
 /// The digests are of protobuf where a kind has that, and some releases make other JSON of the same.
@@ -156,29 +157,6 @@ fn is_json_alike(kind: &Kind, old: &str, new: &str) -> bool {
         let [old, new] = [old, new].map(|it| Some(definition.former_nulls_in(minor_in(it)?)));
         !definition.differs_by_release() || old.is_some() && old == new
     })
-}
-
-/// Whether `source` is found to show the kind just as was `noted`. `None` if that takes too long.
-async fn shows_all(kind: &Kind, source: &Pinned, noted: &[ShownForms]) -> Option<bool> {
-    for forms in noted {
-        let digest = timeout(LIST_TIMEOUT, digest_at(kind, source, forms.revision));
-        if digest.await.ok()? != Some(forms.digest) {
-            return Some(false);
-        }
-    }
-    Some(true)
-}
-
-/// `None` if `source` keeps failing to list that revision, as it does once the store has compacted it.
-async fn digest_at(kind: &Kind, source: &Pinned, revision: i64) -> Option<Digest> {
-    for _ in 0..LIST_ATTEMPTS {
-        if let Ok(list) = list(kind, source, Some(revision)).await {
-            let hashing = async move { list.items.iter().map(|it| Digest::of(&it.object)).sum() };
-            return Some(run_pooled(hashing).await);
-        }
-        sleep(LIST_PAUSE).await;
-    }
-    None
 }
 
 #[test]

@@ -69,6 +69,16 @@ pub trait Source: Send + Sync {
         false
     }
 
+    /// When the last upgrade of kube-apiserver ended. It rises before the window reaches that revision.
+    fn last_upgrade(&self) -> Revision {
+        Revision(0)
+    }
+
+    /// Whether a client that resumed at `from` holds its objects as they are shown after the upgrades since.
+    fn may_pass_upgrades(&self, _read: &Read, _from: Revision) -> bool {
+        true
+    }
+
     /// What sets it apart from other sources.
     fn abilities(&self) -> Abilities;
 }

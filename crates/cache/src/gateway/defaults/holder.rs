@@ -1,22 +1,24 @@
 //! Holds one name of defaults in the store, and keeps the record true for it.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_gateway::Recording;
+use tidemark_gateway::{FormsNote, KindName, Recording};
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kube::own_keys::DEFAULTS_OF_0_5;
 use tidemark_mirror::source::Age;
 use tidemark_mirror::{Excerpt, Mirror, Snapshot};
 use tidemark_proto::etcdserverpb::{PutRequest, RangeRequest};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status};
 
 use super::record::{Keys, Record};
+use crate::Cache;
 use crate::gateway::own_keys::{put_all_if_written_at, put_if_written_at};
 use crate::refused_write::is_refused_write;
 
@@ -26,6 +28,8 @@ const LEASE_SECONDS: i64 = 8;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// Between two looks at the cache's own copy of the record and of its holders.
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a removal is put off for the comparisons. Each takes one list.
+const COMPARISON_PATIENCE: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -33,6 +37,7 @@ pub struct Holder {
     mirror: Arc<Mirror>,
     excerpt: Arc<Excerpt>,
     keys: Arc<Keys>,
+    cache: Arc<Cache>,
     name: String,
     /// Zero while it has none.
     lease: AtomicI64,
@@ -41,11 +46,18 @@ pub struct Holder {
 }
 
 impl Holder {
-    pub fn new(mirror: Arc<Mirror>, excerpt: Arc<Excerpt>, keys: Arc<Keys>, name: String) -> Self {
+    pub fn new(
+        mirror: Arc<Mirror>,
+        excerpt: Arc<Excerpt>,
+        keys: Arc<Keys>,
+        cache: Arc<Cache>,
+        name: String,
+    ) -> Self {
         Self {
             mirror,
             excerpt,
             keys,
+            cache,
             name,
             lease: AtomicI64::new(0),
             lease_failure: Mutex::default(),
@@ -101,7 +113,7 @@ impl Holder {
         let announce = |new: Recording| {
             recording.send_if_modified(|old| std::mem::replace(old, new.clone()) != new)
         };
-        let mut needs_proof = true;
+        let (mut needs_proof, mut comparing_since) = (true, None);
         loop {
             let view = match needs_proof {
                 true => self.excerpt.view(Age::Fresh).await,
@@ -113,17 +125,28 @@ impl Holder {
                 sleep(RETRY_PAUSE).await;
                 continue;
             };
-            let held = self.keys.held_in(&state);
-            let settled = (self.keys.record_in(&state))
-                .filter(|(record, _)| record.amended(&self.name, &held) == *record);
+            let (mut kept, record) = (self.keys.held_in(&state), self.keys.record_in(&state));
+            let mut compared = (record.as_ref())
+                .map_or(Vec::new(), |(it, _)| self.being_compared(&state, it, &kept));
+            comparing_since =
+                (!compared.is_empty()).then(|| comparing_since.unwrap_or(Instant::now()));
+            if comparing_since.is_some_and(|it| it.elapsed() > COMPARISON_PATIENCE) {
+                compared.clear();
+            }
+            kept.extend(compared.iter().cloned());
+            let settled = record.filter(|(it, _)| it.amended(&self.name, &kept) == *it);
             needs_proof = settled.is_none();
             let outcome = match settled {
-                Some((record, _)) => Ok(Recording::Since(record.since)),
+                Some((record, _)) if compared.is_empty() => Ok(Recording::Since(record.since)),
+                Some((record, _)) => Ok(Recording::Comparing(record.since, compared)),
                 None => {
-                    if matches!(*recording.borrow(), Recording::Since(_)) {
+                    if matches!(
+                        *recording.borrow(),
+                        Recording::Since(_) | Recording::Comparing(..)
+                    ) {
                         announce(Recording::Pending);
                     }
-                    let amending = in_time(self.amend(&state)).await;
+                    let amending = in_time(self.amend(&state, &kept)).await;
                     amending.map(|()| Recording::Pending)
                 }
             };
@@ -143,17 +166,41 @@ impl Holder {
         }
     }
 
-    /// Does nothing until our defaults have a holder, since another cache would remove them at once.
-    async fn amend(&self, state: &Snapshot) -> tonic::Result<()> {
-        let held = self.keys.held_in(state);
-        if !held.contains(&self.name) {
+    /// The other defaults that nobody holds, and that one of the cache's kinds has yet to be compared with.
+    /// Its history would have to wait for that at their removal.
+    fn being_compared(
+        &self,
+        state: &Snapshot,
+        record: &Record,
+        held: &BTreeSet<String>,
+    ) -> Vec<String> {
+        let awaits = |old: &str, kind: &KindName| {
+            let note = state.get(self.keys.forms_note(kind).as_bytes());
+            note.is_some_and(|it| {
+                FormsNote::decode(&it.value.read()).awaits_comparison(old, record.since)
+            })
+        };
+        let is_awaited = |old: &&String| {
+            **old != self.name && (self.cache.shown_kinds.names().iter()).any(|it| awaits(old, it))
+        };
+        record
+            .others_than(held)
+            .filter(is_awaited)
+            .cloned()
+            .collect()
+    }
+
+    /// Removes all other defaults than those to be `kept`. It does nothing until ours have a holder, since
+    /// another cache would remove them at once.
+    async fn amend(&self, state: &Snapshot, kept: &BTreeSet<String>) -> tonic::Result<()> {
+        if !kept.contains(&self.name) {
             return self.lease_failure.lock().clone().map_or(Ok(()), Err);
         }
         let (found, written_at) = match self.keys.record_in(state) {
             Some(found) => found,
             None => (self.record_of_0_5().await?, Revision(0)),
         };
-        let amended = found.amended(&self.name, &held);
+        let amended = found.amended(&self.name, kept);
         let put = |key: String, value: Vec<u8>| PutRequest {
             key: key.into(),
             value: value.into(),

@@ -2,32 +2,35 @@
 //!
 //! New defaults change objects with no new revision, and a cache keeps nothing on disk. So a cache
 //! adds its defaults to a [record] before it serves with them, and holds them by a lease in the store.
-//! A cache with other defaults removes those that nobody holds, and each removal ends all older watches.
+//! A cache with other defaults removes those that nobody holds, and each removal ends all older watches,
+//! but for those of the kinds that are [found to look the same](tidemark_gateway::Verdict).
 //!
-//! The record arrives on the feed, and a kind's history [stops before](Permit) a removal. So a lease
+//! The record arrives on the feed, and a kind's history [stops before](Permit) a removal until it has the verdict. So a lease
 //! decides only when informers list again, and a paused cache does no harm. See journal/new-defaults.md.
 
 mod holder;
+mod permit;
 mod record;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_gateway::{Defaults, Ending, FloorNote, FormsNote, Recording};
-use tidemark_history::Revision;
-use tidemark_kube::Collection;
-use tidemark_mirror::{Excerpt, Mirror, Snapshot};
+use tidemark_gateway::Recording;
+use tidemark_mirror::{Excerpt, Mirror};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use self::holder::Holder;
+pub use self::permit::{Passage, Permit};
 pub use self::record::Keys;
+use crate::Cache;
 
 pub struct HeldDefaults {
     mirror: Arc<Mirror>,
     excerpt: Arc<Excerpt>,
     pub keys: Arc<Keys>,
+    cache: Arc<Cache>,
     /// By name. Each has a receiver for each kind that is shown with it.
     held: Arc<Mutex<BTreeMap<String, watch::Sender<Recording>>>>,
     /// Cancelled when the cache stops.
@@ -37,11 +40,12 @@ pub struct HeldDefaults {
 }
 
 impl HeldDefaults {
-    pub fn new(mirror: Arc<Mirror>, excerpt: Arc<Excerpt>, keys: Keys) -> Self {
+    pub fn new(mirror: Arc<Mirror>, excerpt: Arc<Excerpt>, keys: Keys, cache: Arc<Cache>) -> Self {
         Self {
             mirror,
             excerpt,
             keys: keys.into(),
+            cache,
             held: Arc::default(),
             stopping: CancellationToken::new(),
             holders: watch::Sender::new(()),
@@ -66,6 +70,7 @@ impl HeldDefaults {
             self.mirror.clone(),
             self.excerpt.clone(),
             self.keys.clone(),
+            self.cache.clone(),
             name.to_owned(),
         );
         let (held, name) = (self.held.clone(), name.to_owned());
@@ -89,59 +94,5 @@ impl HeldDefaults {
             drop(running);
         });
         receiver
-    }
-}
-
-/// Tells one kind's history whether it may go on.
-pub struct Permit {
-    keys: Arc<Keys>,
-    defaults: Defaults,
-    floor_key: String,
-    /// The floor that the history began with.
-    floor: i64,
-    /// The last write of the record that was found to allow it.
-    allowed_by: Option<Revision>,
-}
-
-impl Permit {
-    pub fn new(keys: Arc<Keys>, defaults: Defaults, resource: &str, floor: i64) -> Self {
-        Self {
-            floor_key: keys.floor_note(resource),
-            floor,
-            keys,
-            defaults,
-            allowed_by: None,
-        }
-    }
-
-    /// Whether the kind's own note has a higher floor in `state`.
-    pub fn has_floor_risen(&self, state: &Snapshot) -> bool {
-        state.get(self.floor_key.as_bytes()).is_some_and(|stored| {
-            let note = FloorNote::decode(&stored.value.read(), stored.mod_revision.0);
-            note.since > self.floor
-        })
-    }
-
-    /// Whether the history may be taken as far as `state`. Even a bookmark past a removal would let
-    /// its watcher resume with the defaults that were removed.
-    pub fn reaches(&mut self, state: &Snapshot) -> bool {
-        let written_at = (state.get(self.keys.record.as_bytes())).map(|it| it.mod_revision);
-        if written_at != self.allowed_by {
-            let Defaults { name, since, .. } = &self.defaults;
-            let record = self.keys.record_in(state);
-            self.allowed_by = record.and_then(|(it, at)| it.allows(name, *since).then_some(at));
-        }
-        self.allowed_by.is_some()
-    }
-
-    /// How a history of `collection` ends that may not reach `state`. Its watchers try to resume if the
-    /// kind may turn out to be exempt, and are otherwise told at once to list again.
-    pub fn ending(&self, state: &Snapshot, collection: &Collection) -> Ending {
-        let key = (self.keys).forms_note(&(collection.resource(), collection.version.clone()));
-        let note = (state.get(key.as_bytes())).map(|it| FormsNote::decode(&it.value.read()));
-        match note.is_some_and(|it| it.has_other_than(&self.defaults.name)) {
-            true => Ending::Interrupted,
-            false => Ending::Broken,
-        }
     }
 }

@@ -113,6 +113,14 @@ impl Record {
         Self { defaults, since }
     }
 
+    /// The names in it that are not among `held`.
+    pub fn others_than<'a>(
+        &'a self,
+        held: &'a BTreeSet<String>,
+    ) -> impl Iterator<Item = &'a String> {
+        self.defaults.difference(held)
+    }
+
     /// What writing `amended` in its place removes, if anything.
     pub fn removal_by(&self, amended: &Self) -> Option<Removal> {
         let (removed, previous) = (&self.defaults - &amended.defaults, self.since);

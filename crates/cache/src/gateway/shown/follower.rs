@@ -36,7 +36,7 @@ use super::second_watch::SecondWatch;
 use super::upgrade::Build;
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
 use crate::gateway::ages::Ages;
-use crate::gateway::defaults::{Keys, Permit};
+use crate::gateway::defaults::{Keys, Passage, Permit};
 use crate::timing::{BOOKMARK_INTERVAL, SHORT_BOOKMARK_INTERVAL};
 
 const TICK: Duration = Duration::from_millis(250);
@@ -179,7 +179,7 @@ pub async fn follow(
                 &Defaults {
                     name,
                     since: 0,
-                    compared_through: 0,
+                    verdicts: Arc::default(),
                 },
                 &collection,
             )?;
@@ -257,7 +257,7 @@ pub async fn follow(
         permit: Permit::new(
             own_keys,
             defaults,
-            &shown.catalog.collections()[0].resource(),
+            &shown.catalog.collections()[0],
             defined_at,
         ),
         held_ticks: None,
@@ -352,6 +352,7 @@ impl Follower {
                 version = self.second_watch.next() => self.matcher.take_version(version),
                 () = self.cursor.ready(), if self.held_ticks.is_none() => {}
                 () = definition::confirmation(&mut self.definition) => {}
+                () = self.permit.next_verdict() => {}
                 () = self.shown.nudge.notified() => {}
                 Some((want, fetched)) = self.fetches.next() => {
                     self.failed_fetches += usize::from(matches!(fetched, Err(Unfetched::Failed)));
@@ -375,11 +376,9 @@ impl Follower {
         // It is gone only if the mirror has started over, or has come to doubt its history.
         let Excerpted { view, state } = self.excerpt.latest().ok_or(Ending::Interrupted)?;
         let mut events = Vec::new();
-        if !self.permit.reaches(&state) {
-            return Err((self.permit).ending(&state, self.sources.admitter.collection()));
-        }
-        if self.permit.has_floor_risen(&state) {
-            return Err(Ending::Interrupted);
+        if self.permit.passage_to(&state)? == Passage::Wait {
+            self.held_ticks.get_or_insert(0);
+            return Ok(());
         }
         let limit = (self.definition.as_mut()).map(|it| definition::limit(it, &state));
         let through = limit.map_or(view.revision(), |it| it.min(view.revision()));

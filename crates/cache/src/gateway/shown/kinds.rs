@@ -24,6 +24,10 @@ impl ShownKinds {
         self.0.read().get(name).cloned()
     }
 
+    pub(in crate::gateway) fn names(&self) -> Vec<KindName> {
+        self.0.read().keys().cloned().collect()
+    }
+
     pub(in crate::gateway) fn enter(&self, name: KindName, shown: Arc<Shown>) -> Entered<'_> {
         self.0.write().insert(name.clone(), shown);
         Entered { kinds: self, name }

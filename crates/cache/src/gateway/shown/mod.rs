@@ -351,7 +351,7 @@ impl Source for Shown {
         let Some(Past { revision, .. }) = after else {
             return Ok(view);
         };
-        self.refuse_uncompared(read, &view, revision).await?;
+        self.prepare_to_pass_upgrades(read, &view, revision).await?;
         self.back_to(view, revision).await
     }
 
@@ -369,7 +369,7 @@ impl Source for Shown {
     fn why_too_old(&self, revision: Revision) -> Expiry {
         let reach = *self.reach.borrow();
         match revision < reach.lowest {
-            _ if revision + 1 < *self.defined_at.lock() || self.precedes_removal(revision + 1) => {
+            _ if revision + 1 < *self.defined_at.lock() || revision + 1 < self.last_upgrade() => {
                 Expiry::Redefined
             }
             true => reach.why_no_lower,
@@ -391,6 +391,14 @@ impl Source for Shown {
 
     fn has_short_past(&self) -> bool {
         self.has_short_past.load(Relaxed)
+    }
+
+    fn last_upgrade(&self) -> Revision {
+        Revision((self.build.get()).map_or(0, |it| it.defaults.verdicts.last_removal()))
+    }
+
+    fn may_pass_upgrades(&self, read: &Read, from: Revision) -> bool {
+        self.holds_only_compared(read, from)
     }
 
     fn abilities(&self) -> Abilities {

@@ -1,15 +1,15 @@
 //! A kind's part in an upgrade of kube-apiserver: the digest of what the old build has shown, and the
-//! check of each resume across that build's end. See journal/upgrade-exemptions.md.
+//! check of each watch that passes that build's end. See journal/upgrade-exemptions.md.
 
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tidemark_gateway::{Defaults, Digest, ShownForms};
+use tidemark_gateway::{Defaults, Digest, Exemption, Hashing, ShownForms, Verdict};
 use tidemark_history::Revision;
 use tidemark_kube::{Collection, Definition, Read};
+use tidemark_mirror::View;
 use tidemark_mirror::selection::{matches, watch_topic};
-use tidemark_mirror::source::{Age, Refusal};
-use tidemark_mirror::{Event, View};
+use tidemark_mirror::source::{Age, Refusal, Source};
 use tidemark_net::threads::run_pooled;
 
 use super::admit::SELECTED_AS_STORED;
@@ -27,70 +27,79 @@ pub struct Build {
 
 impl Shown {
     /// See [`tidemark_gateway::Memory::shown_forms`].
-    pub async fn forms(&self) -> Option<(String, ShownForms)> {
-        let build = self.build.get().filter(|it| it.is_uniform)?;
+    pub fn hash_forms(&self) -> Option<Hashing> {
+        let name = (self.build.get().filter(|it| it.is_uniform))?
+            .defaults
+            .name
+            .clone();
         let view = Some(self.history.view()).filter(|it| it.has_state)?;
         let (revision, state) = (view.revision().0, view.head.clone());
         let admitter = Admitter {
             catalog: self.catalog.clone(),
         };
-        drop(view);
-        let hashing = async move {
+        Some(Box::pin(run_pooled(async move {
             let records = Vec::from_iter(state.records().iter());
             let each = records.par_iter().with_min_len(RUN);
-            each.map(|it| admitter.as_listed(it, Digest::of)).sum()
-        };
-        let digest: Option<Digest> = run_pooled(hashing).await;
-        let forms = ShownForms {
-            revision,
-            digest: digest?,
-        };
-        Some((build.defaults.name.clone(), forms))
+            let digest: Option<Digest> = each.map(|it| admitter.as_listed(it, Digest::of)).sum();
+            digest.map(|digest| (name, ShownForms { revision, digest }))
+        })))
     }
 
-    /// Whether a client at `revision` may hold the forms of a build that has been removed.
-    pub(super) fn precedes_removal(&self, revision: Revision) -> bool {
-        (self.build.get()).is_some_and(|it| revision.0 < it.defaults.since)
-    }
-
-    /// Fails if a client that has the events up to `revision`, and perhaps those of the next, may hold
-    /// something of a removed build that has not been compared.
-    pub(super) async fn refuse_uncompared(
+    /// For a resume that needs the events after `revision`, and may have those of the next. It fetches the
+    /// events by which that client is judged, and fails if it may not pass the upgrades since.
+    pub(super) async fn prepare_to_pass_upgrades(
         &self,
         read: &Read,
         view: &Arc<View>,
         revision: Revision,
     ) -> Result<(), Refusal> {
-        let held = revision + 1;
-        let Some(Build { defaults, .. }) = self.build.get().filter(|_| self.precedes_removal(held))
-        else {
-            return Ok(());
-        };
-        let compared = Revision(defaults.compared_through);
-        let (asked, floor) = (revision, Revision(defaults.since - 1));
-        let too_old = Err(Refusal::TooOld { asked, floor });
-        if !read.selector.takes_whole_range() && !is_selected_as_stored(read.collection()) {
-            return too_old;
-        } else if held <= compared {
+        let (from, last_upgrade) = (revision + 1, self.last_upgrade());
+        if from >= last_upgrade {
             return Ok(());
         }
-        let view = self.back_to(view.clone(), compared).await?;
-        let view = match view.revision() < held {
-            true => self.view(Wanted::Changes, Age::Fresh).await?,
-            false => view,
-        };
-        let is_quiet_before = view.floor <= compared || self.reach.borrow().quiet_from <= compared;
-        let after = compared.max(view.floor);
-        let is_selected = |event: &Event| {
-            let selected =
-                |it| read.keys.contains(&event.record.key) && matches(&read.selector, it);
-            event.current().is_some_and(|it| selected(it))
-        };
-        let mut events = view.events_on(watch_topic(&view, read, after), after, held.max(after));
-        match is_quiet_before && view.revision() >= held && !events.any(is_selected) {
-            true => Ok(()),
-            false => too_old,
+        let exemptions = self.verdicts_after(from).filter_map(|it| it.exemption);
+        if let Some(compared) = exemptions
+            .map(|it| Revision(it.through))
+            .min()
+            .filter(|it| *it < from)
+        {
+            self.back_to(view.clone(), compared).await?;
+            self.view(Wanted::Changes, Age::Fresh).await?;
         }
+        let (asked, floor) = (revision, last_upgrade - 1);
+        let may_pass = self.holds_only_compared(read, from);
+        may_pass
+            .then_some(())
+            .ok_or(Refusal::TooOld { asked, floor })
+    }
+
+    /// Whether all that a client at `from` may have got from a removed build looks the same in a remaining one.
+    pub(super) fn holds_only_compared(&self, read: &Read, from: Revision) -> bool {
+        let is_selection_known =
+            read.selector.takes_whole_range() || is_selected_as_stored(read.collection());
+        self.verdicts_after(from).all(|verdict| {
+            let is_covered = |it: Exemption| self.selects_nothing(read, Revision(it.through), from);
+            is_selection_known && verdict.exemption.is_some_and(is_covered)
+        })
+    }
+
+    fn verdicts_after(&self, revision: Revision) -> impl Iterator<Item = Verdict> {
+        let verdicts = (self.build.get()).map(|it| it.defaults.verdicts.after(revision.0));
+        verdicts.into_iter().flatten()
+    }
+
+    /// Whether `read` is known to select no version that was written after `after` and up to `through`.
+    fn selects_nothing(&self, read: &Read, after: Revision, through: Revision) -> bool {
+        if through <= after {
+            return true;
+        }
+        let view = self.history.view();
+        let is_known = view.revision() >= through
+            && (view.floor <= after || self.reach.borrow().quiet_from <= after);
+        let after = after.max(view.floor);
+        let events = view.events_on(watch_topic(&view, read, after), after, through.max(after));
+        let mut written = events.filter_map(|it| it.current());
+        is_known && !written.any(|it| read.keys.contains(&it.key) && matches(&read.selector, it))
     }
 }
 

@@ -38,6 +38,8 @@ pub struct Follower {
     pub output: Output,
     /// The events up to this revision are counted, and not sent.
     start: Revision,
+    /// The client may have got what was written up to this revision from another server.
+    resumed_at: Revision,
     tally: Tally,
     hold_back: HoldBack,
     /// What the event wrote at which the watch has met an unreadable value.
@@ -74,6 +76,7 @@ impl Follower {
             cursor,
             output,
             start: after,
+            resumed_at: Revision(i64::MAX),
             hold_back: HoldBack::default(),
             unreadable: None,
             tally: Tally {
@@ -81,6 +84,12 @@ impl Follower {
                 events: if start == Start::Split { 2 } else { 0 },
             },
         }
+    }
+
+    /// For a client that has named this revision.
+    pub fn resuming_at(self, resumed_at: Option<Revision>) -> Self {
+        let resumed_at = resumed_at.unwrap_or(self.resumed_at);
+        Self { resumed_at, ..self }
     }
 
     /// Ready when there may be events to read.
@@ -114,6 +123,23 @@ impl Follower {
 
     /// Renders about a chunk of the changes up to `through`.
     pub fn read(&mut self, through: Revision) -> Result<Progress, Failure> {
+        let (mark, outcome) = (self.output.mark(), self.read_chunk(through));
+        // This comes after the read, or the window could pass an upgrade in between.
+        let call = &self.output.call;
+        let upgrade = call.source.last_upgrade();
+        if self.resumed_at >= upgrade {
+            outcome
+        } else if call.source.may_pass_upgrades(&call.read, self.resumed_at) {
+            self.resumed_at = upgrade;
+            outcome
+        } else {
+            self.output.take_back(mark);
+            let refusal = Status::too_old(Expiry::Redefined, self.resumed_at, upgrade);
+            Err(Failure::Other(refusal))
+        }
+    }
+
+    fn read_chunk(&mut self, through: Revision) -> Result<Progress, Failure> {
         let (mut is_caught_up, mut goal) = (false, self.cursor.position());
         if !self.cursor.has_deferred() {
             let mut head = self.read_revisions(through)?;

@@ -152,6 +152,7 @@ async fn from_now(call: &Arc<Call>, bookmarks: bool) -> Result<Response<Body>, S
         &view,
         CheckedRevision::of_own(&view.head),
         start,
+        None,
         bookmarks,
     )
 }
@@ -161,6 +162,7 @@ fn changes_after(
     view: &View,
     after: CheckedRevision,
     start: Start,
+    resumed_at: Option<Revision>,
     bookmarks: bool,
 ) -> Result<Response<Body>, Status> {
     let cursor = match start {
@@ -179,7 +181,7 @@ fn changes_after(
     // A watch of one node's objects or of one name never gets busy enough to be compressed.
     let is_gzipped = call.may_gzip && !call.read.selector.is_narrow();
     let output = Output::new(call.clone(), renderer, is_gzipped);
-    let follower = Follower::new(cursor, output, revision, start);
+    let follower = Follower::new(cursor, output, revision, start).resuming_at(resumed_at);
     let mut response = encoding::streamed(
         transfer,
         content_type,

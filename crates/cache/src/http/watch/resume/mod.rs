@@ -43,7 +43,7 @@ pub async fn resume(
         found = match next {
             Plan::Serve(after, start) => {
                 let view = view.expect("a window was found");
-                return changes_after(call, &view, after, start, bookmarks);
+                return changes_after(call, &view, after, start, Some(from), bookmarks);
             }
             Plan::HearOfRestores => {
                 has_heard_of_restores = true;
