@@ -1,6 +1,7 @@
 package suite
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -101,8 +102,14 @@ func TestGatewayExpiresOnlyTheWatchesThatSelectAVersionWhichNoCacheHasCompared(t
 	old.Crash()
 	z.write("POST", configMaps, `{"metadata":{"name":"uncompared"}}`)
 	late, ofSets, since := z.listedAt(configMaps), z.listedAt(sets), z.recordOfDefaults().Since
+	openEarly, openLate := json.NewDecoder(z.open(early).Body), z.open(late)
+	assert.Equal(t, "ADDED", z.nextEvent(openEarly).Type)
 	behind.Terminate()
 	z.awaitRemoval(since, configMaps, sets)
+
+	// Of two open watches that both hold the new config map, one is known to have got it from the new build.
+	assert.Equal(t, "410", z.outcomeOf(configMaps, openLate))
+	assert.Equal(t, "MODIFIED", z.nextEvent(openEarly).Type)
 
 	for selector, expected := range map[string]string{
 		"": "410",
