@@ -83,15 +83,7 @@ func TestGatewayVerifiesAServiceAccountsTokenItselfOnlyWhileKubeAPIServerAccepts
 	}
 	expectRefused := func(client *http.Client) {
 		awaitStatus(t, client, z.URL()+read, http.StatusUnauthorized)
-		// A refusal becomes 429 until the cache has seen a restarted kube-apiserver ready. The first other answer counts.
-		var code int
-		harness.Eventually(t, func() error {
-			if code = statusOf(client, z.cache+read); code == http.StatusTooManyRequests {
-				return fmt.Errorf("the cache has no verdict on the token")
-			}
-			return nil
-		})
-		assert.Equal(t, http.StatusUnauthorized, code)
+		assert.Equal(t, http.StatusUnauthorized, statusOf(client, z.cache+read))
 	}
 
 	var revoked []*http.Client
@@ -128,6 +120,15 @@ func TestGatewayVerifiesAServiceAccountsTokenItselfOnlyWhileKubeAPIServerAccepts
 		})
 		return append(argv, "--service-account-key-file="+key, "--service-account-signing-key-file="+key)
 	})
-	expectRefused(old)
+	awaitStatus(t, old, z.URL()+read, http.StatusUnauthorized)
+	// A refusal becomes 429 until the cache has seen the restarted kube-apiserver ready. The first other answer counts.
+	var code int
+	harness.Eventually(t, func() error {
+		if code = statusOf(old, z.cache+read); code == http.StatusTooManyRequests {
+			return fmt.Errorf("the cache has no verdict on the token")
+		}
+		return nil
+	})
+	assert.Equal(t, http.StatusUnauthorized, code)
 	expectVerified(holder("robot"))
 }
