@@ -1,8 +1,22 @@
 # Journal
 
 One file for each key design decision: the problem, the options with their numbers, the choice, and
-what went wrong on the way. Start with [what watches and progress notifications
-guarantee](mvcc-watch-and-progress.md).
+what went wrong on the way. [Where the time goes](where-the-time-goes.md) has the main job's present limits.
+
+## Ten decisions that stand
+
+1. A read is proven fresh by [a probe of the store](barrier.md) that began after it, and by [progress on one ordered watch](mvcc-watch-and-progress.md).
+2. Both servers hold keys, past states and watchers in [one structure](history-structure.md), so a snapshot costs no copy and a watcher is a position.
+3. A starting cache [serves from slices](slices.md) before its copy has arrived, and an edge never takes a copy.
+4. A watch is [a row of its connection](own-http2.md), with no task of its own, and [large answers are rendered once](bulk-transfer.md) for all readers.
+5. An overloaded server [finishes each node's handshakes together](dials-under-overload.md), and [undoes no work](shedding-in-storms.md).
+6. In front of kube-apiserver, a cache serves [only versions that kube-apiserver has shown](shown-versions.md).
+7. Every revision that a client names passes [one check](validity.md), and a restarted cache [still notices a rollback of etcd](witness.md).
+8. No value is [packed against another owner's](no-shared-bases.md).
+9. A member [never trusts its own disk alone](recovery.md), and what no disk can vouch for [takes an operator's order](orders.md).
+10. [The checker](checker.md) shares no code with the servers, and the servers' logic runs in [a seeded simulation](simulation.md).
+
+## All entries
 
 **Baseline: `d9b89def84f6`.** The first commit that ran the Tidewater workload at full size with no
 broken promise and every client fresh again. Six runs of `tidemark bench` on 32 cores (AMD EPYC,
@@ -18,13 +32,15 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [history-structure](history-structure.md) | One structure for the keys, past states and watchers of both servers |
 | [bad-values](bad-values.md) | Whom a damaged value concerns, and how the store notes that |
 | [refusing-damage](refusing-damage.md) | Why the store refuses a damaged value, what it still has to take, and what that costs a put |
-| [one-record](one-record.md) | Packing and outlining a value once, for the log, memory, snapshots and feeds, and why no base can be lost |
+| [agreeing-on-damage](agreeing-on-damage.md) | The store and the caches select a damaged value alike |
+| [one-record](one-record.md) | Packing and outlining a value once, for the log, memory, snapshots and feeds, and why no base can be lost (partly superseded by no-shared-bases) |
 | [records](records.md) | Sending a value as it is held, with its outline, so that no cache decodes it |
-| [packed-values](packed-values.md) | Holding values in a third of their size, so that a restart touches less memory |
+| [packed-values](packed-values.md) | Holding values in a third of their size, so that a restart touches less memory (partly superseded by no-shared-bases) |
+| [no-shared-bases](no-shared-bases.md) | Packing each value by itself, so that no size shows another owner's bytes |
 | [large-reads](large-reads.md) | Sending gigabytes over gRPC in little memory |
 | [connection-limit](connection-limit.md) | Hearing members and probes at a full server, and choosing a key exchange |
 | [accepting-a-storm](accepting-a-storm.md) | Accepting a whole fleet's connections at once |
-| [spare-dials](spare-dials.md) | No handshake for a dial that nobody waits for, and the balancer's file that allows it |
+| [spare-dials](spare-dials.md) | No handshake for a dial that nobody waits for, and the balancer's file that allows it (partly superseded by dials-under-overload) |
 | [silent-caches](silent-caches.md) | The balancer closes the connections of a dead or frozen cache, and of no busy one |
 | [dials-under-overload](dials-under-overload.md) | A node's handshakes are made together, and other dials are closed by how far the cache is behind |
 | [handshakes](handshakes.md) | Whose handshake goes first, and what a connection and a start cost |
@@ -51,7 +67,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [wide-reads](wide-reads.md) | What an edge does with a controller |
 | [relay-window](relay-window.md) | How far a full cache may get ahead of an edge's client |
 | [continuity](continuity.md) | Knowing that a reconnected etcd still has the cache's history |
-| [trust](trust.md) | Trusting members and contents, and not addresses and connections |
+| [trust](trust.md) | Trusting members and contents, and not addresses and connections (partly superseded by timelines) |
 | [restores-of-etcd](restores-of-etcd.md) | Noticing a restore of etcd by its Raft index, and refusing reused revisions |
 | [witness](witness.md) | A small file by which a restarted cache still notices a rollback of etcd |
 | [timelines](timelines.md) | A random id for each term of the store, by which a cache tells a restart from a rollback |
@@ -67,17 +83,17 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [api-only](api-only.md) | A barrier, resumes and an installation that need only the Kubernetes API |
 | [where-tls-ends](where-tls-ends.md) | With only the API, a balancer that ends TLS is noticed and refused |
 | [serving-before-the-copy](serving-before-the-copy.md) | Resumes in front of kube-apiserver while etcd is still being copied |
-| [sparing-etcd](sparing-etcd.md) | Mass deletes and old resumes in front of etcd |
+| [sparing-etcd](sparing-etcd.md) | Mass deletes and old resumes in front of etcd (partly superseded by long-outages-on-etcd) |
 | [old-revisions](old-revisions.md) | Idle collections, and pages from before the window |
-| [protobuf](protobuf.md) | Storing, serving and converting Kubernetes' protobuf |
+| [protobuf](protobuf.md) | Storing, serving and converting Kubernetes' protobuf (partly superseded by relist-once) |
 | [converting-once](converting-once.md) | A large list in JSON proves that its objects convert, and converts them as it sends |
 | [gaining-trust](gaining-trust.md) | `tidemark preflight` and `tidemark verify` |
 | [large-answers](large-answers.md) | Shards, rendering ahead, and compressing a live stream once |
 | [gzip](gzip.md) | A deflate encoder of our own, and one reader on many cores |
-| [equal-kinds](equal-kinds.md) | Comparing each kind with kube-apiserver's, which sampling could not keep true |
+| [equal-kinds](equal-kinds.md) | Comparing each kind with kube-apiserver's, which sampling could not keep true (superseded by shown-versions) |
 | [shown-versions](shown-versions.md) | Serving only the versions that kube-apiserver has shown |
 | [local-rules](local-rules.md) | When the cache applies Node and RBAC itself |
-| [new-defaults](new-defaults.md) | When informers must list again after kube-apiserver restarts |
+| [new-defaults](new-defaults.md) | When informers must list again after kube-apiserver restarts (partly superseded by upgrade-exemptions) |
 | [upgrade-exemptions](upgrade-exemptions.md) | Sparing the kinds that an upgrade of kube-apiserver leaves as they were |
 | [floors](floors.md) | One bound for every watch of a resource, forwarded or not |
 | [passing-on](passing-on.md) | kube-apiserver's rights, and passing requests on to it |
@@ -90,15 +106,15 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [counting-a-resume](counting-a-resume.md) | Counting the events of the revision that a passed-on watch resumes from |
 | [feed](feed.md) | Keeping up with many writes, and leaving a silent member |
 | [admission](admission.md) | Who goes first: agents, controllers and greedy clients (superseded by scheduler) |
-| [moving-watchers](moving-watchers.md) | Draining, rebalancing, and a cache that compaction overtook |
-| [balancer](balancer.md) | A balancer that holds connections, and health checks that do not slow a restart |
+| [moving-watchers](moving-watchers.md) | Draining, rebalancing, and a cache that compaction overtook (partly superseded by shedder and pacing-moves) |
+| [balancer](balancer.md) | A balancer that holds connections, and health checks that do not slow a restart (partly superseded by spare-dials) |
 | [relist-once](relist-once.md) | One copy for all starting caches, shared lists of blocks, convoys, and conversions that are not kept |
 | [bulk-transfer](bulk-transfer.md) | Rendering and compressing a large answer once for all its readers |
 | [fan-out](fan-out.md) | Waking a watcher for each event, or in batches |
 | [fair-queue](fair-queue.md) | Sharing a resource among priorities, kinds of caller and principals, by real cost |
 | [operators-limits](operators-limits.md) | What FlowSchemas and the file of limits mean to a cache |
 | [who-uses-the-cache](who-uses-the-cache.md) | Counting every request for `tidemark top`, in bounded memory |
-| [shedder](shedder.md) | How many clients a sick cache should give away, and when it gets them back |
+| [shedder](shedder.md) | How many clients a sick cache should give away, and when it gets them back (partly superseded by shedding-in-storms) |
 | [shedding-in-storms](shedding-in-storms.md) | Which connections an overloaded cache may close, and when it counts as well again |
 | [pacing-moves](pacing-moves.md) | How fast clients may move, in a rolling restart and to a cache on trial |
 | [whole-nodes](whole-nodes.md) | Sharing what every node copies, and keeping small watchers on time (partly superseded by scheduler and own-http2) |
@@ -114,10 +130,12 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [raft-library](raft-library.md) | Which Raft library, and how much of it |
 | [log-and-snapshots](log-and-snapshots.md) | The log's own format, and telling a torn tail from damage |
 | [recovery](recovery.md) | Starting from a disk that may be old |
-| [choosing-a-history](choosing-a-history.md) | Pausing when two histories meet, and leaving the choice to the operator |
+| [showing-what-is-written](showing-what-is-written.md) | A member confirms and shows only what it has synced |
+| [choosing-a-history](choosing-a-history.md) | Pausing when two histories meet, and leaving the choice to the operator (partly superseded by orders) |
 | [lone-restarts](lone-restarts.md) | A lone store skips to the clock at each restart, and compacts its history |
-| [lone-stores](lone-stores.md) | A lone store never grows in place, and a cluster never shrinks to one |
-| [one-protocol](one-protocol.md) | One protocol number, and no code for processes before 0.5.0 |
+| [lone-stores](lone-stores.md) | A lone store never grows in place, and a cluster never shrinks to one (partly superseded by orders) |
+| [orders](orders.md) | Founding a store, and giving up a disk, only on an order |
+| [one-protocol](one-protocol.md) | One protocol number, and no code for processes before 0.5.0 (partly superseded by carry-less) |
 | [carry-less](carry-less.md) | Running beside 0.7.0 only, and what still reads older data |
 | [store-restart](store-restart.md) | Restoring a snapshot that includes history (superseded by large-store) |
 | [compaction](compaction.md) | Freeing history, and what a full store refuses |
