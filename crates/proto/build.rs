@@ -5,12 +5,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo:rerun-if-changed=proto");
     let files = protox::compile(
         [
+            "auth.proto",
             "etcd.proto",
             "election.proto",
             "health.proto",
             "lock.proto",
             "peers.proto",
             "probe.proto",
+            "sharing.proto",
             "slices.proto",
             "tidemark.proto",
         ],

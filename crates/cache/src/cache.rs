@@ -16,7 +16,7 @@ use crate::advance::Advancer;
 use crate::gateway::{ReflectedKinds, ShownKinds};
 use crate::handoff::{HandOff, Shedding};
 use crate::http::{FullCaches, Store};
-use crate::{HttpApi, Report, Settings};
+use crate::{HttpApi, Report, Settings, Sharing};
 
 /// One cache, without its sockets.
 pub struct Cache {
@@ -145,6 +145,11 @@ impl Cache {
     /// The Kubernetes API.
     pub fn http(&self) -> &Arc<HttpApi> {
         &self.http
+    }
+
+    /// What it serves to the other caches in front of its etcd, unless it does not read the store.
+    pub fn sharing(&self) -> Option<Sharing> {
+        self.mirror.as_ref().map(Sharing::new)
     }
 
     /// The cache's present condition.

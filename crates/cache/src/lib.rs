@@ -18,6 +18,7 @@ mod options;
 mod oversight;
 mod refused_write;
 mod server;
+mod sharing;
 mod tallies;
 mod timing;
 
@@ -25,6 +26,7 @@ pub use cache::{Cache, Dialers};
 pub use handoff::Shedding;
 pub use options::{Gzip, Options, Settings};
 pub use server::run;
+pub use sharing::Sharing;
 pub use tidemark_mirror::{Report, Unproven};
 
 pub use self::http::{AnonymousWrites, HttpApi};

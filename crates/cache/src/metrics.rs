@@ -223,6 +223,26 @@ impl Collector for Exporter {
                 "Memory of the versions that changes have replaced.",
                 &mirror.replaced_bytes,
             ),
+            (
+                "keys_from_peers",
+                "Keys of initial syncs that other caches sent.",
+                &mirror.keys_from_peers,
+            ),
+            (
+                "peer_received_bytes",
+                "Copies and older events received from other caches.",
+                &mirror.received_from_peers,
+            ),
+            (
+                "peer_sent_bytes",
+                "Copies and older events sent to other caches.",
+                &mirror.sent_to_peers,
+            ),
+            (
+                "wrong_peer_copies",
+                "Copies from other caches that differed from etcd.",
+                &mirror.wrong_copies,
+            ),
             ("refills", "Initial syncs.", &mirror.refills),
             (
                 "slice_joins",

@@ -26,6 +26,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::http::AnonymousWrites;
 use crate::metrics::Exporter;
 use crate::oversight::Oversight;
+use crate::sharing::{Sharing, peer_port};
 use crate::timing::READINESS_TIMEOUT;
 use crate::{Cache, Dialers, HttpApi, Options, Report, Unproven, gateway};
 
@@ -113,6 +114,7 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
         directory: options.state_dir.clone(),
         address: options.listen.clone(),
     });
+    settings.mirror.peer_port = peer_port(&options, listener.local_addr(), &security);
     // Strangers may reach the port.
     if options.security.insecure && settings.anonymous_writes == AnonymousWrites::Local {
         settings.anonymous_writes = AnonymousWrites::Never;
@@ -254,6 +256,7 @@ fn http_routes(
     HttpRoutes {
         router,
         reads,
+        sharing: cache.sharing(),
         tenant_path: tenant_path.into(),
         cache,
         oversight,
@@ -267,6 +270,7 @@ struct HttpRoutes {
     /// A cache on its own answers every other path than [`OWN_PATHS`] from this. Going through the
     /// router would take a fifth as long again as a resumed watch does.
     reads: Option<Arc<HttpApi>>,
+    sharing: Option<Sharing>,
     tenant_path: Arc<TenantPath>,
     cache: Arc<Cache>,
     oversight: Arc<Oversight>,
@@ -277,6 +281,9 @@ impl Service for HttpRoutes {
         let path = request.uri().path();
         if path == WEIGHT_PATH {
             return Box::pin(std::future::ready(Ok(weight(&self.cache))));
+        }
+        if let Some(sharing) = self.sharing.as_ref().filter(|_| Sharing::is_for(&request)) {
+            return sharing.respond(request);
         }
         if let Some(api) = &self.reads
             && HttpApi::impersonates(request.headers())

@@ -3,7 +3,7 @@
 //! Those that lie under a prefix arrive on that prefix's feed, in order with its objects. They lie
 //! directly below it, so in no collection, and no object of Kubernetes has a `%` in its name.
 
-use percent_encoding::{AsciiSet, CONTROLS, percent_decode, utf8_percent_encode};
+use percent_encoding::{AsciiSet, CONTROLS, percent_decode, percent_encode, utf8_percent_encode};
 
 /// What the last part of such a key starts with.
 pub const OWN_NAME: &str = "tidemark%";
@@ -20,23 +20,36 @@ pub const DEFAULTS_OF_0_5: &str = "tidemark_defaults";
 pub const RESTORE_NOTE: &str = "tidemark_etcd_history";
 /// In front of etcd, each cache reports its load in one key. Its pool and its id follow.
 pub const LOAD_REPORTS: &str = "tidemark_load_";
+/// In front of etcd, each cache offers its copy to the others in one key. The [name of its keys](name_of_range)
+/// and its address follow.
+pub const OFFERS: &str = "tidemark_peers_";
+/// Where caches on their own note how to cut a copy into parts. The name of their keys follows.
+pub const CUTS: &str = "tidemark_cuts_";
 /// What the keys start with that have no slash, and so lie under no prefix.
-const OUTSIDE_PREFIXES: [&str; 5] = [
+const OUTSIDE_PREFIXES: [&str; 7] = [
     LISTINGS,
     DEFINITIONS_OF_0_5,
     DEFAULTS_OF_0_5,
     RESTORE_NOTE,
     LOAD_REPORTS,
+    OFFERS,
+    CUTS,
 ];
 /// In a record, this stands for the revision of the write that stores it, which its writer cannot know.
 pub const THIS_WRITE: i64 = i64::MAX;
 
 const RECORD_NAME: &str = "/tidemark%collections";
 const ESCAPED: &AsciiSet = &CONTROLS.add(b'/').add(b'%');
+const ESCAPED_IN_NAME: &AsciiSet = &ESCAPED.add(b'_');
 
 /// `prefix` with exactly one slash at its end, as records and listings name it.
 pub fn normal_prefix(prefix: &str) -> String {
     format!("{}/", prefix.trim_end_matches('/'))
+}
+
+/// A name with no slash for the keys that start with `prefix`. No name starts with another and `_`.
+pub fn name_of_range(prefix: &[u8]) -> String {
+    percent_encode(prefix, ESCAPED_IN_NAME).to_string()
 }
 
 /// The key of the [`CollectionsRecord`](crate::CollectionsRecord) of the objects under `prefix`.

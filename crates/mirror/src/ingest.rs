@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::stream::{BoxStream, Peekable};
 use futures::{FutureExt, StreamExt};
 use tidemark_history::{History, Revision};
+use tidemark_replica::Doubts;
 use tokio::time::{Instant, Interval, MissedTickBehavior, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -22,7 +23,9 @@ use crate::refill::Refill;
 use crate::slices::fetch_slices;
 use crate::timing::{IDLE_WATCHER_GRACE, MAX_BACKFILL_REST, REFILL_DELAY, TRIM_INTERVAL};
 use crate::trimmed::Trimmed;
-use crate::upstream::{Backfill, Batch, Compacted, Copy, Found, Past, Upstream, intake};
+use crate::upstream::{
+    Backfill, Batch, Compacted, Copy, Found, Past, Upstream, audit_copy, intake,
+};
 use crate::window_clock::WindowClock;
 
 /// A mirror that is catching up publishes at least this often, and lets other tasks run.
@@ -69,6 +72,7 @@ pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Er
                 }
                 Step::GiveUp { evacuates } => {
                     match ingest.is_redefined {
+                        _ if ingest.is_wrong => {}
                         true => tracing::info!("the collections have changed; starting over"),
                         false => tracing::warn!(
                             "the store has compacted the changes that come next, or they are too large to hold; starting over, and sending watchers elsewhere"
@@ -76,7 +80,8 @@ pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Er
                     }
                     (mirror.definitions().has_caused_restart).store(ingest.is_redefined, Relaxed);
                     // Its watchers may belong to a history that has just been replaced.
-                    if evacuates && mirror.has_window() {
+                    // Those of a wrong copy have to list again, which they would not do elsewhere.
+                    if evacuates && mirror.has_window() && !ingest.is_wrong {
                         // First, or a watch could begin on this window after the others have left it.
                         proof.hold(start.era, Holding::Nothing);
                         mirror.window_lost.send_replace(Some(Instant::now()));
@@ -106,12 +111,16 @@ struct Ingest<'a> {
     is_open: bool,
     /// The feed has come to a change of that record which the mirror cannot go on under.
     is_redefined: bool,
+    /// The copy that it took from other caches differs from the store.
+    is_wrong: bool,
     /// Every change up to here has been taken from the feed.
     through: Revision,
     /// `None` unless one is under way.
     refill: Option<Refill>,
     /// The finished copy, until the next step publishes it.
     copy: Option<Copy>,
+    /// The check of a copy from other caches, while it is under way.
+    audit: Option<AbortOnDropHandle<bool>>,
     _fetching_slices: AbortOnDropHandle<std::convert::Infallible>,
     /// `None` while the window cannot be extended.
     backfill: Option<Backfill>,
@@ -149,9 +158,11 @@ impl<'a> Ingest<'a> {
             feed: intake(upstream, slices, start).boxed().peekable(),
             is_open: false,
             is_redefined: false,
+            is_wrong: false,
             through: start.revision,
             refill: refills.then(|| Refill::begin(upstream, start)),
             copy: None,
+            audit: None,
             _fetching_slices: AbortOnDropHandle::new(tokio::spawn(fetching)),
             backfill: None,
             trims,
@@ -241,6 +252,13 @@ impl<'a> Ingest<'a> {
                     }
                     Found::Failure => self.mirror.reach.note_failure(),
                 },
+                is_right = when_present(self.audit.as_mut()) => {
+                    self.audit = None;
+                    if !is_right.expect("a check does not panic") {
+                        self.reject_copy();
+                        return Input::Overtaken;
+                    }
+                }
                 _ = reach.changed() => {}
                 batch = self.feed.next() => if self.apply(batch).await.is_err() {
                     return Input::Overtaken;
@@ -251,6 +269,18 @@ impl<'a> Ingest<'a> {
                 }
             }
         }
+    }
+
+    /// Has the next copy come from the store alone, and no client resume from what this one has served.
+    fn reject_copy(&mut self) {
+        self.is_wrong = true;
+        self.upstream.metrics.wrong_copies.inc();
+        self.upstream.peers.distrust();
+        let doubts = Doubts {
+            floor: self.through.0,
+            ..Doubts::default()
+        };
+        self.upstream.restores.inherit(self.start.era, doubts);
     }
 
     /// The copy, if it is whole now. One that may have parts of another history is begun again.
@@ -288,9 +318,9 @@ impl<'a> Ingest<'a> {
 
     /// Publishes the copy under the window that watchers are following already.
     fn add_state(&mut self, course: &Course) {
-        let Copy {
-            state, mut index, ..
-        } = self.take_copy(course);
+        // The rest stays on offer to other caches until the state is.
+        let copy = self.take_copy(course);
+        let (state, mut index) = (copy.state, copy.index);
         index.take_over_window(&self.history.draft().indexes);
         // A value in a foreign encoding could match any selector, which watchers that began
         // without a state could not be told.
@@ -311,6 +341,11 @@ impl<'a> Ingest<'a> {
         (copy.index.era, copy.index.may_put_off) = (self.start.era, true);
         (self.phase, self.refill) = (course.phase, None);
         self.upstream.metrics.refills.inc();
+        if copy.is_from_peers {
+            let (upstream, took) = (self.upstream.clone(), self.began.elapsed());
+            let checking = audit_copy(upstream, self.start, self.through, took);
+            self.audit = Some(AbortOnDropHandle::new(tokio::spawn(checking)));
+        }
         let (objects, bytes) = (copy.state.records().len(), copy.state.bytes());
         tracing::info!(revision = self.through.0, objects, bytes, took = ?self.began.elapsed(), "filled");
         copy

@@ -23,6 +23,14 @@ pub struct Metrics {
     pub old_states: Counter,
     /// Times that the upstream watch was reopened.
     pub feed_moves: Counter,
+    /// Keys of its copies that other caches have sent.
+    pub keys_from_peers: Counter,
+    /// Bytes of copies and of older events that other caches have sent.
+    pub received_from_peers: Counter,
+    /// The same that it has sent them.
+    pub sent_to_peers: Counter,
+    /// Copies from other caches that differed from etcd.
+    pub wrong_copies: Counter,
 }
 
 impl Default for Metrics {
@@ -37,6 +45,10 @@ impl Default for Metrics {
             backfilled: Counter::default(),
             old_states: Counter::default(),
             feed_moves: Counter::default(),
+            keys_from_peers: Counter::default(),
+            received_from_peers: Counter::default(),
+            sent_to_peers: Counter::default(),
+            wrong_copies: Counter::default(),
         }
     }
 }

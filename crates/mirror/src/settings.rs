@@ -6,6 +6,7 @@ use bytesize::ByteSize;
 use tidemark_history::KeyRange;
 use tidemark_net::parse_endpoint;
 
+use crate::PeerPort;
 use crate::restores::WitnessLocation;
 
 /// What a mirror copies, from where, and how much of the past it keeps.
@@ -39,6 +40,9 @@ pub struct Settings {
     /// Where it keeps its witness if it follows etcd itself. `None` if it has no disk.
     #[arg(skip)]
     pub witness: Option<WitnessLocation>,
+    /// How other caches reach it. `None` if they cannot.
+    #[arg(skip)]
+    pub peer_port: Option<PeerPort>,
     /// When caches in front of etcd take their data from each other, and give it. With `never`, this one starts from etcd and kube-apiserver alone
     #[arg(long, default_value = "auto", value_name = "WHEN")]
     pub peers: Peers,

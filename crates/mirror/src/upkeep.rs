@@ -32,8 +32,9 @@ pub async fn run(mirror: Arc<Mirror>, history: History<Index>, random: SmallRng)
     }
     tasks.spawn(crate::definitions::keep_recorded(mirror.clone()));
     tasks.spawn(crate::peers::keep_exchanging(mirror.clone()));
-    if upstream.settings.is_copy_awaited {
-        tasks.spawn(crate::cuts::keep_noted(mirror.clone()));
+    tasks.spawn(crate::cuts::keep_noted(mirror.clone()));
+    if upstream.settings.peer_port.is_some() {
+        tasks.spawn(crate::upstream::keep_offered(upstream.clone()));
     }
     let packing = threads::run_pooled(tidemark_kv::keep_packed(upstream.history.clone()));
     tasks.spawn(async { match packing.await {} });

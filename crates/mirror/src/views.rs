@@ -63,7 +63,9 @@ impl Mirror {
     pub fn past_reader(&self, revision: Revision) -> PastReader<'_> {
         let upstream = &self.upstream;
         let needs_etcd = upstream.is_etcd_itself()
-            && (self.oldest()..self.history().view().floor).contains(&revision);
+            && (self.oldest()..self.history().view().floor).contains(&revision)
+            // In front of kube-apiserver, a long past comes with the shown forms instead.
+            && (upstream.settings.is_copy_awaited || !upstream.peers.have_past_after(revision));
         let distance = needs_etcd.then(|| self.probed_revision().0 - revision.0);
         (upstream.etcd_depth).join(revision, distance.unwrap_or(0), MAX_REVISIONS)
     }

@@ -22,7 +22,7 @@ use crate::http2::MAX_PAYLOAD_BYTES;
 use crate::preface::Greeted;
 use crate::read_ahead::ReadAhead;
 use crate::socket::{Io, Socket};
-use crate::tls::HTTP2;
+use crate::tls::{HTTP2, Pin};
 use crate::{Arrivals, BoxError, Caller, Chain, Security, first_to_answer};
 
 /// The user agent of a [`Dialer::single_connection`], on which a cache copies and follows its upstream.
@@ -133,6 +133,25 @@ impl Dialer {
         Self {
             security: Some(security.clone()),
             dial: Arc::new(move |url, rule, windows| channel(&security, url, rule, windows)),
+        }
+    }
+
+    /// The SHA-256 of this process's present certificate. It is empty if there is none.
+    pub fn fingerprint(&self) -> Bytes {
+        let tls = self.security.as_ref().and_then(|it| it.tls.as_ref());
+        tls.map(|it| it.fingerprint()).unwrap_or_default()
+    }
+
+    /// A dialer that trusts only the server whose certificate has this fingerprint, whatever names and
+    /// signers that has. It presents its own only if it `shows_certificate`.
+    pub fn pinned(&self, fingerprint: Bytes, shows_certificate: bool) -> Self {
+        let pin = Some(Pin {
+            fingerprint,
+            shows_certificate,
+        });
+        match self.security.clone() {
+            Some(security) => Self::over_tcp(Security { pin, ..security }),
+            None => self.clone(),
         }
     }
 
@@ -292,7 +311,7 @@ impl Security {
             };
             let name = ServerName::try_from(target.bare_host().to_owned())?;
             let stream = tls
-                .connector()
+                .connector(self.pin.as_ref())?
                 .with_alpn(protocols.iter().map(|name| name.to_vec()).collect())
                 .connect(name, ReadAhead::new(socket))
                 .await?;

@@ -35,6 +35,7 @@ mod not_serving;
 mod opening;
 mod outbox;
 mod over_limit;
+mod own_address;
 mod p521;
 mod pem_file;
 pub mod pki;
@@ -80,6 +81,7 @@ pub use limits::Limits;
 pub use not_serving::{
     HOPS, NOT_SERVING, is_referral, not_serving, not_taken, referral, was_not_taken,
 };
+pub use own_address::address_towards;
 pub use pem_file::PemFile;
 pub use proxy_protocol::{Network, proxy_header_length};
 pub use scheduler::{Class, Crowd, Joining, Scheduler, Urgent};

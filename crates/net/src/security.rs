@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 
 use crate::address::Target;
-use crate::tls::{Files, Tls};
+use crate::tls::{Files, Pin, Tls};
 use crate::{Dialer, Listener, accept, inherited};
 
 const NEEDS_ALL_THREE: &str = "TLS needs all three of --ca, --cert and --key";
@@ -83,6 +83,7 @@ impl SecurityArgs {
             tls,
             insecure: self.insecure,
             source_address: self.source_address,
+            pin: None,
         })
     }
 }
@@ -93,6 +94,7 @@ pub struct Security {
     pub(crate) tls: Option<Arc<Tls>>,
     pub(crate) insecure: bool,
     pub(crate) source_address: Option<IpAddr>,
+    pub(crate) pin: Option<Pin>,
 }
 
 impl Security {

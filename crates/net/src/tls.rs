@@ -5,18 +5,19 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use bytes::Bytes;
 use rustls::crypto::aws_lc_rs::{self, cipher_suite, kx_group};
 use rustls::crypto::{CryptoProvider, SupportedKxGroup};
 use rustls::pki_types::UnixTime;
 use rustls::server::{ClientHello, NoServerSessionStorage};
 use rustls::sign::SingleCertAndKey;
-use rustls::{ClientConfig, NamedGroup, ServerConfig};
+use rustls::{ClientConfig, ConfigBuilder, NamedGroup, ServerConfig, WantsVerifier};
 use tokio_rustls::TlsConnector;
 
 use crate::denied::DeniedNames;
 use crate::p521::P521;
 use crate::pem_file::PemFile;
-use crate::verifier::{Authorities, Chain, ClientVerifier};
+use crate::verifier::{Authorities, Chain, ClientVerifier, ServerVerifier, fingerprint};
 
 pub(crate) const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// The name by which a handshake agrees on that protocol.
@@ -85,21 +86,32 @@ struct ServerConfigs {
     with_slow_curves: Arc<ServerConfig>,
 }
 
+/// See [`crate::Dialer::pinned`].
+#[derive(Clone)]
+pub(crate) struct Pin {
+    pub fingerprint: Bytes,
+    pub shows_certificate: bool,
+}
+
 struct Configs {
     client: Arc<ClientConfig>,
+    /// Our own certificate, with its key.
+    own: Option<Arc<SingleCertAndKey>>,
+    /// That of our own certificate, or empty.
+    fingerprint: Bytes,
     serving: Option<Arc<Serving>>,
 }
 
 impl Configs {
     fn new(Contents { ca, own }: &Contents) -> anyhow::Result<Self> {
         let authorities = Arc::new(ca.authorities()?);
-        let client = ClientConfig::builder_with_provider(provider(&KEY_EXCHANGES))
-            .with_safe_default_protocol_versions()?;
-        let client = authorities.trusted_by(client);
+        let client = authorities.trusted_by(client_builder()?);
         let Some([cert, key]) = own else {
             ca.report_expiry();
             return Ok(Self {
                 client: Arc::new(client.with_no_client_auth()),
+                own: None,
+                fingerprint: Bytes::new(),
                 serving: None,
             });
         };
@@ -118,7 +130,9 @@ impl Configs {
         ca.report_expiry();
         cert.report_expiry();
         Ok(Self {
-            client: Arc::new(client.with_client_cert_resolver(own)),
+            client: Arc::new(client.with_client_cert_resolver(own.clone())),
+            own: Some(own),
+            fingerprint: fingerprint(&cert.certificates()?[0]),
             serving: Some(Arc::new(Serving {
                 strict,
                 lenient,
@@ -126,6 +140,11 @@ impl Configs {
             })),
         })
     }
+}
+
+fn client_builder() -> Result<ConfigBuilder<ClientConfig, WantsVerifier>, rustls::Error> {
+    ClientConfig::builder_with_provider(provider(&KEY_EXCHANGES))
+        .with_safe_default_protocol_versions()
 }
 
 fn server_config(
@@ -187,8 +206,23 @@ impl Tls {
         serving.is_some_and(|serving| serving.authorities.vouch_for(chain, now).is_ok())
     }
 
-    pub fn connector(&self) -> TlsConnector {
-        self.configs.load().client.clone().into()
+    /// See [`crate::Dialer::fingerprint`].
+    pub fn fingerprint(&self) -> Bytes {
+        self.configs.load().fingerprint.clone()
+    }
+
+    pub fn connector(&self, pin: Option<&Pin>) -> Result<TlsConnector, rustls::Error> {
+        let configs = self.configs.load();
+        let Some(pin) = pin else {
+            return Ok(configs.client.clone().into());
+        };
+        let verifier = Arc::new(ServerVerifier::Pinned(pin.fingerprint.clone()));
+        let client = (client_builder()?.dangerous()).with_custom_certificate_verifier(verifier);
+        let client = match configs.own.clone().filter(|_| pin.shows_certificate) {
+            Some(own) => client.with_client_cert_resolver(own),
+            None => client.with_no_client_auth(),
+        };
+        Ok(Arc::new(client).into())
     }
 }
 

@@ -55,6 +55,16 @@ impl Provenance {
         serde_json::from_slice(sent).or(Err(NotProvided::Unsupported))
     }
 
+    /// That of the data of both, which are of one history.
+    pub fn joined(self, other: Self) -> Self {
+        Self {
+            identity: self.identity,
+            revision: self.revision.max(other.revision),
+            floor: self.floor.max(other.floor),
+            doubts: self.doubts.joined(other.doubts),
+        }
+    }
+
     /// What a cache that takes the data has to doubt from then on, beside its own doubts.
     pub fn inherited_doubts(&self) -> Doubts {
         // A floor above the store's revision would refuse even a new list's.

@@ -1,15 +1,20 @@
 //! Makes a member answer as one of etcd does: with none of Tidemark's calls, headers or timelines, with
 //! ids that a restore may keep, and with a Raft index that takes one entry for each revision.
 
+use std::future::ready;
 use std::ops::Range;
 
 use axum::Router;
 use axum::body::Body;
-use bytes::{Buf, BytesMut};
-use http::Request;
-use http_body_util::BodyExt;
+use bytes::{Buf, Bytes, BytesMut};
+use http::header::CONTENT_TYPE;
+use http::{HeaderMap, Request, Response};
+use http_body_util::{BodyExt, Full};
 use prost::{Message, encoding};
-use tidemark_proto::etcdserverpb::{Member, MemberListResponse, ResponseHeader, StatusResponse};
+use tidemark_proto::etcdserverpb::{
+    AuthStatusResponse, Member, MemberListResponse, ResponseHeader, StatusResponse,
+};
+use tonic::Status;
 use tower::ServiceExt;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -65,7 +70,10 @@ impl EtcdLog {
         Router::new().fallback(async move |mut request: Request<Body>| {
             let path = request.uri().path().to_owned();
             if UNKNOWN_CALLS.iter().any(|it| path.starts_with(it)) {
-                return Ok(tonic::Status::unimplemented("unknown service").into_http());
+                return Ok(Status::unimplemented("unknown service").into_http());
+            }
+            if path == "/etcdserverpb.Auth/AuthStatus" {
+                return Ok(lack_of_users());
             }
             let headers = request.headers_mut();
             if !path.starts_with("/etcdserverpb.") || headers.contains_key("tidemark-from-member") {
@@ -164,6 +172,14 @@ impl Front {
             members: self.members.clone().map(member).collect(),
         }
     }
+}
+
+fn lack_of_users() -> Response<Body> {
+    let message = Bytes::from(framed(&AuthStatusResponse::default().encode_to_vec()));
+    let success = HeaderMap::from_iter([(Status::GRPC_STATUS, 0.into())]);
+    let body = Full::new(message).with_trailers(ready(Some(Ok(success))));
+    let response = Response::builder().header(CONTENT_TYPE, "application/grpc");
+    response.body(Body::new(body)).expect("it is well formed")
 }
 
 fn decode<M: Message + Default>(message: &[u8]) -> M {

@@ -11,6 +11,7 @@ use axum::body::Body;
 use http::Request;
 use http_body_util::BodyExt;
 use prost::Message;
+use tidemark_kube::own_keys::OFFERS;
 use tidemark_mirror::restores::NOTE_KEY;
 use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
 use tidemark_proto::etcdserverpb::{PutRequest, RequestOp, TxnRequest};
@@ -21,7 +22,7 @@ use crate::check::{Ledger, Revision};
 pub const LEDGER: &str = "/ledger/";
 /// The part of the ledger that holds the caches' writes.
 const ADVANCES: &str = "/ledger/advance/";
-/// Beside the note, the only key that a cache may write by itself.
+/// Beside the note and its offer, the only key that a cache may write by itself.
 const ADVANCE_KEY: &[u8] = b"tidemark_advance_key";
 /// A gRPC message follows a flag for compression, and its length.
 pub const FRAME_HEADER_BYTES: usize = 5;
@@ -70,7 +71,8 @@ fn with_entry(frame: &[u8], entry: &str) -> Option<Vec<u8>> {
     else {
         return None;
     };
-    if write.key != ADVANCE_KEY && write.key != NOTE_KEY {
+    let is_offer = write.key.starts_with(OFFERS.as_bytes());
+    if write.key != ADVANCE_KEY && write.key != NOTE_KEY && !is_offer {
         return None;
     }
     txn.success.push(put(entry, Vec::new(), 0));

@@ -40,6 +40,8 @@ pub struct Scenario {
     pub large_objects: f64,
     /// Whether every object is long enough to be packed.
     pub has_long_values: bool,
+    /// Whether the caches in front of etcd share their copies, however small.
+    pub has_peers: bool,
     /// The longest that a writer rests between writes, apart from its idle spells.
     pub write_pause: Duration,
     /// Leaving kinds out lets the others go deeper than a mix of all would.
@@ -83,6 +85,8 @@ pub enum Emphasis {
     LongValues,
     /// Writes are frequent, and the leader waits so long for a round that it holds followers in reserve.
     Reserves,
+    /// One of the two on etcd, with three caches that restart often and take their data from each other.
+    Peers,
 }
 
 impl Emphasis {
@@ -160,6 +164,21 @@ impl Scenario {
                 ..Self::draw(random, other)
             };
         }
+        if emphasis == Emphasis::Peers {
+            let other = pick(random, &[Emphasis::Etcd, Emphasis::EtcdRestores]);
+            let mut drawn = Self::draw(random, other);
+            (drawn.faults).extend([Fault::RestartAllCaches, Fault::Restart, Fault::Freeze]);
+            let end = drawn.caches.start + 3;
+            return Self {
+                caches: drawn.caches.start..end,
+                edges: end..end,
+                is_chained: false,
+                pods: pick(random, &[30, 300]),
+                has_long_values: random.random(),
+                has_peers: true,
+                ..drawn
+            };
+        }
         if emphasis == Emphasis::Reserves {
             let other = pick(
                 random,
@@ -224,6 +243,7 @@ impl Scenario {
             has_lease: random.random_bool(0.3),
             large_objects: pick(random, &[0.0, 0.0, 0.0, 0.02]),
             has_long_values: false,
+            has_peers: false,
             write_pause: millis(random, &[40, 150, 500]),
             faults,
             emphasis,

@@ -30,7 +30,8 @@ const OVERRULE_SEEDS: Range<u64> = 11_000..11_060;
 const SICK_CACHE_SEEDS: Range<u64> = 12_000..12_018;
 const LONG_VALUE_SEEDS: Range<u64> = 15_000..15_080;
 const RESERVE_SEEDS: Range<u64> = 20_000..20_030;
-const REPLAYED_SEEDS: Range<u64> = 0..62;
+const PEER_SEEDS: Range<u64> = 21_000..21_080;
+const REPLAYED_SEEDS: Range<u64> = 0..66;
 
 #[test]
 fn the_promises_hold() {
@@ -124,6 +125,12 @@ fn the_promises_hold_with_followers_in_reserve() {
     check_seeds(test, Emphasis::Reserves, RESERVE_SEEDS);
 }
 
+#[test]
+fn the_promises_hold_while_caches_copy_each_other() {
+    let test = "the_promises_hold_while_caches_copy_each_other";
+    check_seeds(test, Emphasis::Peers, PEER_SEEDS);
+}
+
 /// What so many seeds must reach, or else the test has stopped testing it.
 fn expected(emphasis: Emphasis, seeds: u64) -> &'static [Count] {
     use Count::*;
@@ -134,6 +141,7 @@ fn expected(emphasis: Emphasis, seeds: u64) -> &'static [Count] {
         _ if seeds < 40 || emphasis.is_rollback() => &[],
         Emphasis::Definitions => &[Redefinitions, Resumes],
         Emphasis::LongValues => &[PackedValues],
+        Emphasis::Peers => &[CopiesFromPeers, Resumes, Restores, RestoresWithoutBump],
         Emphasis::Etcd => &[Resumes, Bookmarks, EtcdEvents],
         Emphasis::EtcdRestores => &[Restores, RestoresWithoutBump, Acceptances, WritesGivenUp],
         Emphasis::Restores => &[Restores, WritesGivenUp],
@@ -185,7 +193,7 @@ fn a_seed_replays_byte_for_byte() {
     let seeds = seeds_from_environment().unwrap_or(REPLAYED_SEEDS);
     let play = || {
         in_parallel(seeds.clone(), |seed| {
-            let emphasis = match seed % 62 {
+            let emphasis = match seed % 66 {
                 ..24 => Emphasis::None,
                 24..36 => Emphasis::StartingCaches,
                 36..48 => Emphasis::Edges,
@@ -193,7 +201,8 @@ fn a_seed_replays_byte_for_byte() {
                 50..53 => Emphasis::EtcdRestores,
                 53..55 => Emphasis::Restores,
                 55..58 => Emphasis::Overrules,
-                _ => Emphasis::LongValues,
+                58..62 => Emphasis::LongValues,
+                _ => Emphasis::Peers,
             };
             run(seed, emphasis).map_err(|error| format!("{error:#}"))
         })
@@ -257,7 +266,7 @@ fn run(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
 fn run_logged(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
     let level: LevelFilter = match std::env::var("SIM_LOG") {
         Ok(level) => level.parse().expect("SIM_LOG is a level, such as info"),
-        Err(_) if emphasis == Emphasis::Reserves => LevelFilter::OFF,
+        Err(_) if matches!(emphasis, Emphasis::Reserves | Emphasis::Peers) => LevelFilter::OFF,
         Err(_) => return run(seed, emphasis),
     };
     let clock: fn(&mut Writer<'_>) -> std::fmt::Result =
@@ -267,15 +276,27 @@ fn run_logged(seed: u64, emphasis: Emphasis) -> anyhow::Result<Summary> {
         .with_ansi(false)
         .with_target(false)
         .with_test_writer();
-    // No client can tell that a leader holds reserves, so only its log shows that.
-    let reserves = LineCount::default();
-    let of_rounds =
-        Targets::new().with_target("tidemark_consensus::engine::rounds", LevelFilter::TRACE);
+    // No client can tell that a leader holds reserves, or where a copy came from, so only logs show that.
+    let [reserves, copies, wrong_copies] = [(); 3].map(|()| LineCount::default());
+    let of = |module, level| Targets::new().with_target(module, level);
+    let of_rounds = of("tidemark_consensus::engine::rounds", LevelFilter::TRACE);
+    let of_audits = |level| of("tidemark_mirror::upstream::peers::audit", level);
     let subscriber = tracing_subscriber::registry()
-        .with(lines.with_filter(Targets::new().with_target("tidemark", level)))
-        .with(reserves.clone().with_filter(of_rounds));
+        .with(lines.with_filter(of("tidemark", level)))
+        .with(reserves.clone().with_filter(of_rounds))
+        .with(copies.clone().with_filter(of_audits(LevelFilter::INFO)))
+        .with((wrong_copies.clone()).with_filter(of_audits(LevelFilter::ERROR)));
     let mut summary = tracing::subscriber::with_default(subscriber, || run(seed, emphasis))?;
-    (0..reserves.0.load(Relaxed)).for_each(|_| summary.tally.count(Count::Reserves));
+    anyhow::ensure!(
+        wrong_copies.0.load(Relaxed) == 0,
+        "wrong contents: a copy from other caches differed from the store"
+    );
+    for (lines, what) in [
+        (reserves, Count::Reserves),
+        (copies, Count::CopiesFromPeers),
+    ] {
+        (0..lines.0.load(Relaxed)).for_each(|_| summary.tally.count(what));
+    }
     Ok(summary)
 }
 

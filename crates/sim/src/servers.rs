@@ -10,18 +10,19 @@ use axum::Router;
 use axum::body::Body;
 use axum::middleware::Next;
 use clap::Parser;
-use futures::StreamExt;
 use futures::future::ready;
+use futures::{FutureExt, StreamExt};
 use http::header::DATE;
 use http::{HeaderValue, Request, Response};
 use http_body_util::{BodyStream, StreamBody};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tidemark_cache::{Cache, Settings};
+use rand::{RngExt, SeedableRng};
+use tidemark_cache::{Cache, Settings, Sharing};
 use tidemark_consensus::{Config, MemoryDisk};
 use tidemark_kube::Catalog;
+use tidemark_mirror::{PeerPort, Peers};
 use tidemark_net::{Caller, Peer, Steering, serve_stream};
 use tidemark_proto::etcdserverpb::StatusRequest;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
@@ -157,6 +158,15 @@ impl Boot {
             settings.mirror.slice_bytes = scenario.slice_bytes.map(bytesize::ByteSize);
             settings.full_caches = (scenario.full_caches().map(|it| url(it, HTTP_PORT))).collect();
         }
+        if scenario.has_peers {
+            settings.mirror.peers = Peers::Always;
+            settings.mirror.peer_port = Some(PeerPort {
+                url: ready(Some(url(self.host, HTTP_PORT))).boxed().shared(),
+                dialer: self.network.dialer(self.host),
+                shows_certificate: false,
+                token: StdRng::seed_from_u64(self.seed).random(),
+            });
+        }
         let catalog = Catalog::new("/registry/", "")?;
         let (cache, upkeep) =
             Cache::new(settings, catalog, self.network.dialer(self.host), self.seed)?;
@@ -176,6 +186,10 @@ impl Boot {
             ));
         }
         let http_side = Router::new().fallback(async move |request: Request<Body>| {
+            if let Some(sharing) = cache.sharing().filter(|_| Sharing::is_for(&request)) {
+                let late = |_| tonic::Status::deadline_exceeded("").into_http();
+                return sharing.respond(request).await.unwrap_or_else(late);
+            }
             let (mut request, body) = request.into_parts();
             tidemark_cache::HttpApi::listen_to_edge(&mut request, body);
             let peer: &Peer = request.extensions.get().expect("the server adds it");

@@ -2,7 +2,8 @@
 //!
 //! The past is cut into segments at fixed revisions. Several are read at once, the newest first, and
 //! only as far back as some client wants. Mirrors that restart together ask the same member for the
-//! same segment, so it compresses each only once. From etcd they are read [in rounds](super::etcd_past).
+//! same segment, so it compresses each only once. From etcd they are read [in rounds](super::etcd_past),
+//! unless [another cache](super::peers) has them.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use tonic::{Code, Status, Streaming};
 
 use super::etcd_past::{self, MAX_PASS_BYTES, ONE_PASS, WATCHES_PER_PASS};
 use super::past_sizes::PastSizes;
+use super::peers::{PastGiver, PastGivers};
 use super::replaced::ReplacedVersions;
 use super::retry::Patience;
 use super::source::Source;
@@ -59,8 +61,13 @@ pub enum Found {
 /// The segment that ends at this revision could not be read.
 pub struct GivenUp(Revision);
 
-/// A segment's outcome, and its source with the turn that it was made for.
-type Read = (Result<Past, GivenUp>, usize, Source);
+/// What has come of one segment.
+struct Read {
+    past: Result<Past, GivenUp>,
+    /// With the turn that it was made for.
+    source: (usize, Source),
+    is_from_peer: bool,
+}
 
 /// The segments that are being read, and the connections that read them.
 pub struct Backfill {
@@ -77,6 +84,7 @@ pub struct Backfill {
     /// Newest first.
     reading: FuturesOrdered<AbortOnDropHandle<Read>>,
     idle: Vec<(usize, Source)>,
+    givers: PastGivers,
     /// After a failure or a round, nothing is read until then.
     rests_until: Instant,
     /// The size of the versions that the fetched events wrote. etcd reads them again for every round.
@@ -101,6 +109,7 @@ impl Backfill {
             asked_after: floor,
             reading: FuturesOrdered::new(),
             idle: Vec::new(),
+            givers: PastGivers::default(),
             rests_until: Instant::now(),
             written_bytes: 0,
             replaced: HashMap::new(),
@@ -109,7 +118,18 @@ impl Backfill {
 
     /// Begins to read the next segments on the way back to `wanted`.
     pub fn reach_for(&mut self, wanted: Revision) {
-        if Instant::now() < self.rests_until {
+        let is_possible = self.checked <= wanted || self.upstream.peers.have_past_after(wanted);
+        if is_possible && self.asked_after <= wanted {
+            return;
+        } else if is_possible
+            && let Some(giver) = (self.givers).choose(&self.upstream, wanted, self.asked_after)
+        {
+            let oldest = match giver.has_to_fetch {
+                true => self.oldest,
+                false => self.oldest.max(giver.floor),
+            };
+            return self.read_segments(wanted.max(oldest), oldest, SEGMENTS_AT_ONCE, Some(giver));
+        } else if Instant::now() < self.rests_until {
             return;
         }
         if (self.oldest..self.checked).contains(&wanted) && self.checking.is_none() {
@@ -134,15 +154,27 @@ impl Backfill {
             goal = (goal - margin).max(self.oldest);
             at_once = WATCHES_PER_PASS * self.upstream.members.count();
         }
+        self.read_segments(goal, self.oldest, at_once, None);
+    }
+
+    /// Begins the segments back to `goal`, of which none reaches beyond `lowest`.
+    fn read_segments(
+        &mut self,
+        goal: Revision,
+        lowest: Revision,
+        at_once: usize,
+        giver: Option<PastGiver>,
+    ) {
         while self.asked_after > goal && self.reading.len() < at_once {
             let number = (self.asked_after.0 - 1) / SEGMENT_REVISIONS;
-            let after = Revision(number * SEGMENT_REVISIONS).max(self.oldest);
+            let after = Revision(number * SEGMENT_REVISIONS).max(lowest);
             let segment = Segment {
                 after,
                 through: std::mem::replace(&mut self.asked_after, after),
                 is_oldest: after == self.oldest,
                 plain_attempts: 0,
                 space: Space::InWindow { at_once },
+                giver: giver.clone(),
             };
             let members = &self.upstream.members;
             let turn = number as usize % members.count();
@@ -153,7 +185,13 @@ impl Backfill {
             if let Some(member) = members.only_source_of_past() {
                 source.move_to(member.clone());
             }
-            let reading = async move { (segment.read(&mut source).await, turn, source) };
+            let reading = async move {
+                Read {
+                    is_from_peer: segment.giver.is_some(),
+                    past: segment.read(&mut source).await,
+                    source: (turn, source),
+                }
+            };
             (self.reading).push_back(AbortOnDropHandle::new(tokio::spawn(reading)));
         }
     }
@@ -187,14 +225,16 @@ impl Backfill {
                 Found::Oldest(self.oldest)
             }
             Some(read) = self.reading.next() => {
-                let (past, turn, source) = read.expect("reading a segment does not panic");
-                self.idle.push((turn, source));
+                let Read { past, source, is_from_peer } = read.expect("reading a segment does not panic");
+                self.idle.push(source);
                 match past {
                     Ok(mut past) => {
                         self.share_versions(&mut past.events);
                         let written = past.events.iter().map(|it| it.record.value.len());
                         self.written_bytes += written.sum::<usize>();
-                        if self.reading.is_empty() && self.upstream.is_etcd_itself() {
+                        if is_from_peer {
+                            self.checked = self.checked.min(past.floor);
+                        } else if self.reading.is_empty() && self.upstream.is_etcd_itself() {
                             let distance = self.start.revision.0 - past.floor.0;
                             self.rests_until = Instant::now() + etcd_past::pause_after(distance);
                         }
@@ -202,6 +242,10 @@ impl Backfill {
                     }
                     Err(GivenUp(through)) => {
                         (self.reading, self.asked_after) = (FuturesOrdered::new(), through);
+                        // Another provider is asked at once, and the readers never hear of it.
+                        if is_from_peer {
+                            return Found::Oldest(self.oldest);
+                        }
                         self.rests_until = Instant::now() + BACKFILL_RETRY_PAUSE;
                         Found::Failure
                     }
@@ -299,6 +343,8 @@ struct Segment {
     is_oldest: bool,
     plain_attempts: u32,
     space: Space,
+    /// The cache to ask in place of upstream.
+    giver: Option<PastGiver>,
 }
 
 /// Where a segment's events go.
@@ -323,6 +369,7 @@ pub async fn read_apart(
         is_oldest: false,
         plain_attempts: 0,
         space: Space::Elsewhere(max_bytes),
+        giver: None,
     };
     segment.read(&mut source).await
 }
@@ -383,6 +430,10 @@ impl Segment {
                     self.plain_attempts = 0;
                     upstream.history.wait_until(is_next).await;
                 }
+                Err(failure) if let Some(giver) = &self.giver => {
+                    giver.note_failure(&upstream, &failure, through);
+                    return Err(GivenUp(through));
+                }
                 Err(failure)
                     if self.plain_attempts == MAX_PLAIN_ATTEMPTS || has_given_up(&failure) =>
                 {
@@ -409,6 +460,10 @@ impl Segment {
         changes: &mut Changes,
         room: Room,
     ) -> anyhow::Result<()> {
+        if let Some(giver) = &self.giver {
+            let take = |records| self.add_block(records, changes, room);
+            return (giver.read(&source.upstream, self.after, self.through, take)).await;
+        }
         let (key, range_end) = source.upstream.keys().to_etcd();
         let request = ChangesRequest {
             key,
@@ -439,19 +494,24 @@ impl Segment {
                     note_compacted(&source.upstream, Revision(block.revision).min(self.through));
                 changes.incomplete = changes.incomplete.max(Some(compacted));
             }
-            let records = source.read_block(&block)?;
-            let lowest = changes
-                .all
-                .back()
-                .map_or(self.after + 1, |last| last.record.mod_revision);
-            for Change { record, previous } in paired(records, lowest, self.through)? {
-                changes.push(record, |_| previous);
-            }
-            room.enforce(changes)?;
+            self.add_block(source.read_block(&block)?, changes, room)?;
             source.upstream.note_backlog();
             tokio::task::yield_now().await;
         }
         Ok(())
+    }
+
+    fn add_block(
+        &self,
+        records: Vec<Arc<Record>>,
+        changes: &mut Changes,
+        room: Room,
+    ) -> anyhow::Result<()> {
+        let lowest = (changes.all.back()).map_or(self.after + 1, |last| last.record.mod_revision);
+        for Change { record, previous } in paired(records, lowest, self.through)? {
+            changes.push(record, |_| previous);
+        }
+        room.enforce(changes)
     }
 
     async fn read_watch(

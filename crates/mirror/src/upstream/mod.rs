@@ -13,6 +13,7 @@ mod lag;
 mod members;
 mod old_states;
 mod past_sizes;
+mod peers;
 mod refill;
 mod replaced;
 mod retry;
@@ -30,6 +31,7 @@ pub use intake::intake;
 pub use members::{Answer, Followed, Members, Server, ServerId};
 pub use old_states::OldStates;
 pub use past_sizes::PastSizes;
+pub use peers::{PeerPort, SHARING_PATH, audit_copy, keep_offered};
 pub use refill::{Copy, refill};
 pub use replaced::ReplacedVersions;
 pub use retry::{Failures, Patience};
@@ -65,6 +67,7 @@ pub struct Upstream {
     /// Until the first probe is answered it shows a window of no history, which is never served.
     pub history: Reader<Index>,
     pub members: Members,
+    pub peers: peers::PeerCaches,
     pub proof: Proof,
     pub(crate) restores: Restores,
     pub congestion: Mutex<Congestion>,
@@ -90,6 +93,7 @@ impl Upstream {
         let followed = Followed::nothing(proof.probe_wanted.clone());
         Ok(Self {
             members: Members::new(&settings, history.clone(), slices, dialer, home, followed)?,
+            peers: peers::PeerCaches::default(),
             proof,
             restores: Restores::new(seed),
             definitions: Keeper::new(&settings, history.view().indexes.catalog.clone()),

@@ -2,6 +2,8 @@
 
 use std::sync::{Arc, LazyLock};
 
+use aws_lc_rs::digest::{SHA256, digest};
+use bytes::Bytes;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{self, WebPkiSupportedAlgorithms};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -120,7 +122,17 @@ impl ClientCertVerifier for ClientVerifier {
 }
 
 #[derive(Debug)]
-pub struct ServerVerifier(pub Arc<Authorities>);
+pub enum ServerVerifier {
+    /// Takes a certificate that they vouch for, and that names the server.
+    Authorities(Arc<Authorities>),
+    /// Takes only the certificate with this [`fingerprint`].
+    Pinned(Bytes),
+}
+
+/// The SHA-256 of a certificate.
+pub fn fingerprint(certificate: &CertificateDer) -> Bytes {
+    Bytes::copy_from_slice(digest(&SHA256, certificate).as_ref())
+}
 
 impl ServerCertVerifier for ServerVerifier {
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -135,7 +147,15 @@ impl ServerCertVerifier for ServerVerifier {
         _ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.0.verify(leaf, intermediates, Purpose::Server, now)?;
+        let authorities = match self {
+            Self::Authorities(authorities) => authorities,
+            Self::Pinned(expected) => {
+                let other = || super::other("it is not the certificate that was announced");
+                require(fingerprint(leaf) == *expected, other)?;
+                return Ok(ServerCertVerified::assertion());
+            }
+        };
+        authorities.verify(leaf, intermediates, Purpose::Server, now)?;
         let names = &Parsed::leaf(leaf)?.alternative_names;
         require(names.iter().any(|it| it.stands_for(name)), || {
             CertificateError::NotValidForNameContext {

@@ -23,7 +23,7 @@ use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::{CertificateError, DistinguishedName};
 
 use self::certificate::Parsed;
-pub(crate) use self::hooks::{ClientVerifier, ServerVerifier, explain};
+pub(crate) use self::hooks::{ClientVerifier, ServerVerifier, explain, fingerprint};
 use self::path::Purpose;
 pub use self::subject::Subject;
 
@@ -167,7 +167,7 @@ impl Authorities {
         self: &Arc<Self>,
         config: rustls::ConfigBuilder<rustls::ClientConfig, rustls::WantsVerifier>,
     ) -> rustls::ConfigBuilder<rustls::ClientConfig, rustls::client::WantsClientCert> {
-        let verifier = Arc::new(ServerVerifier(self.clone()));
+        let verifier = Arc::new(ServerVerifier::Authorities(self.clone()));
         config
             .dangerous()
             .with_custom_certificate_verifier(verifier)

@@ -35,9 +35,11 @@ pub enum Count {
     PackedValues,
     /// How often a leader has begun to hold followers in reserve.
     Reserves,
+    /// Copies from other caches that were checked against the store.
+    CopiesFromPeers,
 }
 
-const ALL: [Count; 28] = [
+const ALL: [Count; 29] = [
     Count::AcknowledgedWrites,
     Count::UnansweredWrites,
     Count::Gets,
@@ -66,6 +68,7 @@ const ALL: [Count; 28] = [
     Count::WritesGivenUp,
     Count::PackedValues,
     Count::Reserves,
+    Count::CopiesFromPeers,
 ];
 
 #[derive(Clone, Debug, Default, PartialEq)]

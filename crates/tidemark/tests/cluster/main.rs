@@ -29,6 +29,7 @@ mod odd_upstreams;
 mod others_objects;
 mod overtaken;
 mod own_platform;
+mod peers;
 mod plain_ports;
 mod replaced_midway;
 mod restored_etcd;

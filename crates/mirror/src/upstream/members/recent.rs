@@ -29,6 +29,8 @@ pub struct RecentEvents {
     /// Counts the times that the streams then open were shut out. What they still hold may be of a
     /// history that is gone, and no comparison has covered it.
     pub fences: u64,
+    /// The events up to here came before such a time. A comparison covers the state and only the last of them.
+    pub uncompared_through: Revision,
 }
 
 impl RecentEvents {

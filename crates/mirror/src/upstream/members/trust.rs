@@ -399,8 +399,10 @@ impl Members {
         let mut recent = {
             let mut recent = self.recent.lock();
             ensure!(recent.era == probe.era, "this cache is starting over");
-            recent.fences += u64::from(trusted != Trusted::Vouch);
-            (self.losses).fetch_add(u64::from(trusted != Trusted::Vouch), SeqCst);
+            if trusted != Trusted::Vouch {
+                (recent.fences, recent.uncompared_through) = (recent.fences + 1, recent.through);
+                self.losses.fetch_add(1, SeqCst);
+            }
             recent.clone()
         };
         let is_whole = recent.copied_at.is_some();

@@ -1,0 +1,292 @@
+//! Caches in front of etcd take their copies and their pasts from each other. Here the store passes for
+//! etcd, behind a server for each cache that counts, holds up or falsifies the pages of its copy.
+
+use std::ops::ControlFlow::{Break, Continue};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use futures::FutureExt;
+use http_body_util::BodyExt;
+use prost::Message;
+use tidemark_proto::etcdserverpb::{AuthStatusResponse, RangeRequest};
+use tidemark_proto::tidemark::v1::shared::Content;
+use tidemark_proto::tidemark::v1::sharing_client::SharingClient;
+use tidemark_proto::tidemark::v1::{KeySpan, ShareRequest};
+use tonic::{Code, Status};
+
+use crate::harness::*;
+
+const PODS: &str = "/api/v1/pods";
+const POD_COUNT: usize = 300;
+const ALWAYS: &[&str] = &["--peers", "always"];
+const KEYS_FROM_PEERS: &str = "tidemark_cache_keys_from_peers_total";
+const WRONG_COPIES: &str = "tidemark_cache_wrong_peer_copies_total";
+
+/// What one cache takes for etcd.
+#[derive(Clone, Default)]
+struct FakeEtcd {
+    has_users: bool,
+    /// It never answers a request for a page of values.
+    holds_pages: bool,
+    /// It leaves this pod out of those pages.
+    hidden_pod: Option<&'static str>,
+    pages_asked_for: Arc<AtomicUsize>,
+}
+
+impl FakeEtcd {
+    /// Starts one more cache, behind this.
+    async fn start_cache(&self, cluster: &mut Cluster, arguments: &[&str]) {
+        let (fake, store) = (self.clone(), cluster.stores[0].etcd());
+        start_cache_behind(cluster, arguments, move |request| {
+            match request.uri().path() {
+                path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+                "/etcdserverpb.Auth/AuthStatus" => {
+                    let status = AuthStatusResponse {
+                        header: None,
+                        enabled: fake.has_users,
+                    };
+                    Break(async move { answer_with(status) }.boxed())
+                }
+                "/etcdserverpb.KV/Range" => Break(
+                    fake.clone()
+                        .read(store.clone(), request.into_body())
+                        .boxed(),
+                ),
+                _ => Continue(request),
+            }
+        })
+        .await;
+    }
+
+    async fn read(
+        self,
+        store: Etcd,
+        request: tonic::body::Body,
+    ) -> http::Response<tonic::body::Body> {
+        let Ok(framed) = request.collect().await.map(|it| it.to_bytes()) else {
+            return Status::cancelled("").into_http();
+        };
+        let request = RangeRequest::decode(framed.get(5..).unwrap_or_default()).unwrap();
+        let is_page = request.key.starts_with(b"/registry/")
+            && request.limit > 1
+            && !request.keys_only
+            && request.revision == 0;
+        self.pages_asked_for.fetch_add(is_page.into(), SeqCst);
+        if is_page && self.holds_pages {
+            std::future::pending::<()>().await;
+        }
+        let hidden = self.hidden_pod.filter(|_| is_page).map(pod_key);
+        match store.try_range(request).await {
+            Ok(mut page) => {
+                page.kvs
+                    .retain(|it| hidden.as_ref().is_none_or(|key| it.key != *key));
+                answer_with(page)
+            }
+            Err(refusal) => refusal.into_http(),
+        }
+    }
+}
+
+/// A store with pods from `pod-000` on, and no cache yet.
+async fn start_store() -> Cluster {
+    let cluster = Cluster::start(1, 0).await;
+    let names = Vec::from_iter((0..POD_COUNT).map(|nth| format!("pod-{nth:03}")));
+    for names in names.chunks(100) {
+        let pods = names
+            .iter()
+            .map(|it| (pod_key(it), pod(it, "n1").to_string()));
+        cluster.stores[0].etcd().put_all(pods).await;
+    }
+    cluster
+}
+
+/// The same with one cache that is ready and on offer.
+async fn start_giver(etcd: &FakeEtcd) -> Cluster {
+    let mut cluster = start_store().await;
+    etcd.start_cache(&mut cluster, ALWAYS).await;
+    cluster.ready().await;
+    until("the offer", async || count_offers(&cluster).await == 1).await;
+    cluster
+}
+
+async fn count_offers(cluster: &Cluster) -> usize {
+    cluster.stores[0]
+        .etcd()
+        .list("tidemark_peers_")
+        .await
+        .0
+        .len()
+}
+
+/// With this, a cache can get its copy only from another, however slow the machine is.
+fn withholding() -> FakeEtcd {
+    FakeEtcd {
+        holds_pages: true,
+        ..FakeEtcd::default()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_cache_gets_its_copy_and_its_past_from_a_running_one() {
+    let mut cluster = start_giver(&FakeEtcd::default()).await;
+    let store = cluster.stores[0].etcd();
+    let listed = store.put_pod("pod-000", "n2").await;
+    store.put_pod("pod-001", "n2").await;
+    let last = store.delete(&pod_key("pod-002")).await;
+    cluster.caches[0].reached(last).await;
+    store.compact(last).await;
+
+    withholding().start_cache(&mut cluster, ALWAYS).await;
+    cluster.ready().await;
+    let [giver, taker] = [0, 1].map(|at| &cluster.caches[at]);
+    let items = async |cache: &Node| cache.http().json(PODS).await["items"].take();
+    assert_eq!(items(taker).await, items(giver).await);
+    assert!(taker.metric(KEYS_FROM_PEERS).await >= (POD_COUNT - 1) as f64);
+
+    // Only the versions that the events replaced show that both pods have left this selection.
+    let resume =
+        format!("{PODS}?watch=true&resourceVersion={listed}&fieldSelector=spec.nodeName=n1");
+    let mut watch = taker.http().watch(&resume).await;
+    for name in ["pod-001", "pod-002"] {
+        let event = watch.next_change().await;
+        assert_eq!(
+            (&event["type"], name_of(&event["object"])),
+            (&"DELETED".into(), name.to_owned())
+        );
+    }
+    until("the check", async || {
+        taker.log().contains("agrees with etcd")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_share_of_a_cache_that_stalls_is_taken_over_and_passed_back_to_it() {
+    let (mut cluster, stalling) = (start_store().await, withholding());
+    stalling.start_cache(&mut cluster, ALWAYS).await;
+    until("its claim", async || {
+        stalling.pages_asked_for.load(SeqCst) > 0
+    })
+    .await;
+    FakeEtcd::default().start_cache(&mut cluster, ALWAYS).await;
+    cluster.ready().await;
+    for cache in &cluster.caches {
+        assert_eq!(cache.http().names(PODS).await.len(), POD_COUNT);
+    }
+    assert_eq!(cluster.caches[1].metric(KEYS_FROM_PEERS).await, 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_slept_through_a_rollback_hands_over_nothing_of_the_lost_history() {
+    let mut cluster = start_giver(&FakeEtcd::default()).await;
+    let member = &cluster.stores[0];
+    member.stop().await;
+    let backup = member.copy_disk();
+    member.start();
+    member.ready().await;
+    let lost = pod("lost", "n1").to_string();
+    let written = member.etcd().put_eventually(&pod_key("lost"), &lost).await;
+    cluster.caches[0].reached(written).await;
+    cluster.caches[0].pause();
+    member.stop().await;
+    member.restore_disk(&backup);
+    member.start();
+    member.ready().await;
+    member.etcd().put_eventually("/other", "").await;
+
+    withholding().start_cache(&mut cluster, ALWAYS).await;
+    until("its offer", async || count_offers(&cluster).await == 2).await;
+    cluster.caches[0].resume();
+    let [giver, taker] = [0, 1].map(|at| &cluster.caches[at]);
+    let is_refusing = async || giver.metric("tidemark_cache_revisions_refused").await == 1.0;
+    until("the verdict", is_refusing).await;
+    assert_eq!(taker.metric(KEYS_FROM_PEERS).await, 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wrong_copy_from_another_cache_is_found_and_replaced() {
+    let hiding = FakeEtcd {
+        hidden_pod: Some("pod-150"),
+        ..FakeEtcd::default()
+    };
+    let mut cluster = start_giver(&hiding).await;
+    assert_eq!(
+        cluster.caches[0].http().names(PODS).await.len(),
+        POD_COUNT - 1
+    );
+    let withheld = withholding();
+    withheld.start_cache(&mut cluster, ALWAYS).await;
+    let taker = &cluster.caches[1];
+    taker.listening().await;
+    until("the check", async || {
+        taker.metric(WRONG_COPIES).await == 1.0
+    })
+    .await;
+    assert!(taker.log().contains("pod-150"), "{}", taker.log());
+    // It now waits for etcd, and neither serves that copy nor takes it again.
+    let asked = withheld.pages_asked_for.load(SeqCst);
+    until("a page", async || {
+        withheld.pages_asked_for.load(SeqCst) > asked
+    })
+    .await;
+    assert!(!taker.is_ready().await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_shared_under_peers_never_in_a_small_store_or_if_etcd_has_users() {
+    let mut cluster = start_store().await;
+    let with_users = FakeEtcd {
+        has_users: true,
+        ..FakeEtcd::default()
+    };
+    with_users.start_cache(&mut cluster, ALWAYS).await;
+    FakeEtcd::default().start_cache(&mut cluster, &[]).await;
+    cluster.ready().await;
+    assert_eq!(count_offers(&cluster).await, 0);
+
+    FakeEtcd::default().start_cache(&mut cluster, ALWAYS).await;
+    cluster.ready().await;
+    until("the offer", async || count_offers(&cluster).await == 1).await;
+    (FakeEtcd::default().start_cache(&mut cluster, &["--peers", "never"])).await;
+    with_users.start_cache(&mut cluster, ALWAYS).await;
+    cluster.ready().await;
+    assert_eq!(count_offers(&cluster).await, 1);
+    for cache in &cluster.caches {
+        assert_eq!(cache.metric(KEYS_FROM_PEERS).await, 0.0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_administrator_of_the_port_gets_no_stored_byte_without_a_token_from_etcd() {
+    let cluster = start_giver(&FakeEtcd::default()).await;
+    let offers = cluster.stores[0].etcd().list("tidemark_peers_").await.0;
+    let offer = tidemark_proto::tidemark::v1::Offer::decode(&offers[0].value[..]).unwrap();
+    let mut client = SharingClient::new(cluster.caches[0].patient_client(&offer.url).channel);
+    for token in [Default::default(), offer.token_hash] {
+        let request = ShareRequest {
+            token,
+            keys: Some(KeySpan {
+                start: "/registry/".into(),
+                end: Some("/registry0".into()),
+            }),
+            ..ShareRequest::default()
+        };
+        let answers = [
+            client.follow(request.clone()).await,
+            client.scan(request.clone()).await,
+            client.changes(request).await,
+        ];
+        for mut messages in answers.map(|it| it.unwrap().into_inner()) {
+            let refusal = loop {
+                match messages.message().await {
+                    Ok(message) => assert!(matches!(
+                        message.unwrap().content,
+                        None | Some(Content::Promises(_))
+                    )),
+                    Err(refusal) => break refusal,
+                }
+            };
+            assert_eq!(refusal.code(), Code::PermissionDenied, "{refusal}");
+        }
+    }
+}
