@@ -158,6 +158,14 @@ impl<I: Indexes> Cursor<I> {
             return Poll::Ready(());
         }
         (mailbox.waker.get_or_insert_with(|| cx.waker().clone())).clone_from(cx.waker());
+        let unpublished = mailbox.unread;
+        drop(mailbox);
+        if let Some(unread) = unpublished {
+            self.hub.wait_for_publication();
+            if published(unread) {
+                return Poll::Ready(());
+            }
+        }
         Poll::Pending
     }
 

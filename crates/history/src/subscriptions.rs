@@ -31,6 +31,12 @@ pub(crate) struct Mailbox {
 }
 
 impl Mailbox {
+    /// Notes events, and takes the waker that is to be woken once they are published.
+    fn mark(&mut self, first: Revision, last: Revision, wakers: &mut Vec<Waker>) {
+        self.widen(first, last);
+        wakers.extend(self.waker.take());
+    }
+
     fn widen(&mut self, first: Revision, last: Revision) {
         let (old_first, old_last) = self.unread.unwrap_or((first, last));
         self.unread = Some((first.min(old_first), last.max(old_last)));
@@ -88,7 +94,7 @@ impl Registry {
         view: &View<I>,
         after: Revision,
         trimmed: &[(Key, Revision)],
-        marked: &mut Vec<Arc<Subscription>>,
+        wakers: &mut Vec<Waker>,
     ) {
         if self.by_keys.get_mut().is_empty() {
             return;
@@ -97,11 +103,7 @@ impl Registry {
         let held = view.events(after, view.revision());
         for (key, revision) in trimmed.chain(held.map(|it| (&it.record.key, it.revision))) {
             self.by_keys.get_mut().holding(key, |subscription| {
-                let mut mailbox = subscription.mailbox.lock();
-                if mailbox.unread.is_none_or(|(_, last)| last <= after) {
-                    marked.push(subscription.clone());
-                }
-                mailbox.widen(revision, revision);
+                subscription.mailbox.lock().mark(revision, revision, wakers);
             });
         }
     }
@@ -213,22 +215,19 @@ impl<I: Indexes> Hub<I> {
         trimmed: &[(Key, Revision)],
     ) {
         touched.sort_unstable();
-        self.publish_after_marking(view, |registry, view, marked| {
+        self.publish_after_marking(view, |registry, view, wakers| {
             if let Some(first) = touched.iter().map(|&(_, revision)| revision).min() {
-                registry.mark_ranges(view, first - 1, trimmed, marked);
+                registry.mark_ranges(view, first - 1, trimmed, wakers);
             }
             for run in touched.chunk_by(|a, b| a.0 == b.0) {
                 let ((topic, first), (_, last)) = (run[0], run[run.len() - 1]);
-                let start = marked.len();
-                match topic {
-                    Topic::EVERY => marked.extend(registry.all().cloned()),
-                    _ => marked.extend(registry.on(topic).cloned()),
-                }
-                for subscription in &marked[start..] {
-                    subscription.mailbox.lock().widen(first, last);
-                    subscription
-                        .audience
-                        .store(marked.len() - start, Ordering::Relaxed);
+                let audience: Vec<_> = match topic {
+                    Topic::EVERY => registry.all().collect(),
+                    _ => registry.on(topic).collect(),
+                };
+                for subscription in &audience {
+                    subscription.mailbox.lock().mark(first, last, wakers);
+                    (subscription.audience).store(audience.len(), Ordering::Relaxed);
                 }
             }
         });
@@ -239,7 +238,7 @@ impl<I: Indexes> Hub<I> {
     pub fn publish_replacement(&self, view: View<I>, is_continued: bool, gap: Option<Gap>) {
         let old = self.view.load_full();
         let head = view.revision();
-        self.publish_after_marking(view, |registry, view, marked| {
+        self.publish_after_marking(view, |registry, view, wakers| {
             let all = (registry.shards.iter_mut()).flat_map(|shard| &shard.get_mut().by_topic);
             for ((topic, _), subscription) in all {
                 let known_through = match (&gap, &subscription.keys) {
@@ -252,19 +251,19 @@ impl<I: Indexes> Hub<I> {
                 if head > known_through {
                     mailbox.widen(known_through + 1, head);
                 }
-                marked.push(subscription.clone());
+                wakers.extend(mailbox.waker.take());
             }
         });
     }
 
     /// Publishes a view with no new events, in which the cursors of some groups cannot go on.
     pub fn publish_orphaning(&self, view: View<I>, is_ended: impl Fn(u64) -> bool) {
-        self.publish_after_marking(view, |registry, _, marked| {
+        self.publish_after_marking(view, |registry, _, wakers| {
             for subscription in registry.all() {
                 let mut mailbox = subscription.mailbox.lock();
                 if mailbox.group.is_some_and(&is_ended) {
                     mailbox.orphaned = true;
-                    marked.push(subscription.clone());
+                    wakers.extend(mailbox.waker.take());
                 }
             }
         });
@@ -273,20 +272,21 @@ impl<I: Indexes> Hub<I> {
     fn publish_after_marking(
         &self,
         view: View<I>,
-        mark: impl FnOnce(&mut Registry, &View<I>, &mut Vec<Arc<Subscription>>),
+        mark: impl FnOnce(&mut Registry, &View<I>, &mut Vec<Waker>),
     ) {
-        let mut marked = Vec::new();
+        let mut wakers = Vec::new();
         let mut registry = self.registry.write();
-        mark(&mut registry, &view, &mut marked);
+        mark(&mut registry, &view, &mut wakers);
         // Freeing what only the old view held can take long, so it waits until all are woken.
         let _old = self.view.swap(Arc::new(view));
         drop(registry);
         self.published.notify_waiters();
-        for subscription in marked {
-            let waker = subscription.mailbox.lock().waker.take();
-            if let Some(waker) = waker {
-                waker.wake();
-            }
-        }
+        wakers.into_iter().for_each(Waker::wake);
+    }
+
+    /// Returns once a publication that has begun to mark cursors has ended. It takes their wakers as it
+    /// marks them, and so misses one that is left later.
+    pub fn wait_for_publication(&self) {
+        drop(self.registry.read());
     }
 }

@@ -4,7 +4,7 @@
 //! So a crowd gets a budget of time for its writes, and a smaller budget only makes its batches larger.
 //! See journal/crowd-budget.md.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -53,6 +53,7 @@ impl Crowd {
 pub(super) struct Budget {
     /// The cores that one crowd may use, as the bits of an `f64`. It is infinite until they are measured.
     cores: AtomicU64,
+    has_cores_to_spare: AtomicBool,
     /// The joins since a moment.
     joins: Mutex<(u32, Duration)>,
     storm_until_millis: AtomicU64,
@@ -62,6 +63,7 @@ impl Default for Budget {
     fn default() -> Self {
         Self {
             cores: f64::INFINITY.to_bits().into(),
+            has_cores_to_spare: true.into(),
             joins: Mutex::default(),
             storm_until_millis: AtomicU64::new(0),
         }
@@ -72,6 +74,11 @@ impl Budget {
     pub fn set_free_cores(&self, free: f64, all: f64) {
         let cores = free * (free / all) * IDLE_SHARE;
         self.cores.store(cores.to_bits(), Relaxed);
+        self.has_cores_to_spare.store(free >= all / 2.0, Relaxed);
+    }
+
+    pub fn has_cores_to_spare(&self) -> bool {
+        self.has_cores_to_spare.load(Relaxed)
     }
 
     /// A connection has joined its first crowd.

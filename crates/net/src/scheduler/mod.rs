@@ -148,6 +148,11 @@ impl Scheduler {
         self.budget.set_free_cores(free, all);
     }
 
+    /// Whether half of the cores are free, so that it is worth spending processor time to save bytes.
+    pub fn has_cores_to_spare(&self) -> bool {
+        self.budget.has_cores_to_spare()
+    }
+
     /// The mean time between two writes to a watcher of `crowd`, at present.
     fn period(&self, crowd: Crowd, now: Instant) -> Duration {
         (self.budget).period(crowd, self.joining.is_long(), now - self.origin)
@@ -217,9 +222,12 @@ impl Scheduler {
 
     /// Gives out every turn that may be taken now.
     fn hand_out<'a>(self: &'a Arc<Self>, mut state: MutexGuard<'a, State>, now: Instant) {
+        // A dial that waits behind a fleet's copies times out, and is then made again with all its siblings.
+        // Anybody can dial, so they count only while a fleet is known to be relisting.
+        let dials = usize::from(self.joining.is_long()) * crate::monitoring::waiting_dials();
         let cores = Cores {
             all: self.cores,
-            large: (self.cores.saturating_sub(self.urgent.load(Relaxed))).max(1),
+            large: (self.cores.saturating_sub(self.urgent.load(Relaxed) + dials)).max(1),
         };
         loop {
             let grant = || state.turns.grant(cores, now.into());

@@ -79,7 +79,9 @@ pub fn event(
         }
         let (start, (record, framing)) = (raw.len(), event);
         framing.write(raw, &mut renderer, record);
-        let effort = match is_for_crowd {
+        // Only the few who have just had a bookmark share an event that follows no other.
+        let is_widely_shared = is_for_crowd && previous.is_some();
+        let effort = match is_widely_shared && api.scheduler.has_cores_to_spare() {
             true => Effort::Thorough,
             false => Effort::Quick,
         };

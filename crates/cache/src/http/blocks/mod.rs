@@ -31,7 +31,7 @@ use self::convoy::Convoys;
 use self::events::Slot;
 pub use self::events::event;
 use self::job::Job;
-use self::kept::{Kept, Name};
+use self::kept::{Entry, Kept, Name};
 use self::plans::Plans;
 pub use self::plans::{Plan, Reading};
 pub use self::selection::Answer;
@@ -43,8 +43,8 @@ use super::transfers::Transfer;
 /// them are changed by writes.
 const AVERAGE_BLOCK_BYTES: usize = 128 << 10;
 pub const MAX_BLOCK_BYTES: usize = 4 * AVERAGE_BLOCK_BYTES;
-/// A block is compressed again, thoroughly, once this many have asked for it. That costs less than
-/// sending it to them did, and saves up to a tenth of its bytes for all later readers.
+/// A block is compressed again, thoroughly, once this many have asked for it. That saves up to a tenth of
+/// its bytes for all later readers. But it takes longer than sending them, so it waits for cores to spare.
 const READERS_FOR_THOROUGH: usize = 128;
 
 /// How much is kept compressed, as a multiple of the live data. It is counted before compression,
@@ -185,7 +185,7 @@ fn find_or_make_named(
     let name = Arc::new(Name::new(renderer, parts));
     let mut kept = api.blocks.kept(is_deflated).lock();
     if let Some(entry) = kept.read(&name) {
-        if is_deflated && entry.readers == READERS_FOR_THOROUGH {
+        if is_deflated && is_due_for_thorough(api, entry) {
             entry.block = deflate(Effort::Thorough);
         }
         return (take(api, transfer, &entry.block), entry.name.clone());
@@ -221,12 +221,20 @@ fn find(
     let name = name.upgrade()?;
     let mut kept = api.blocks.kept(is_deflated).lock();
     let entry = kept.read(&name)?;
-    if is_deflated && entry.readers == READERS_FOR_THOROUGH {
+    if is_deflated && is_due_for_thorough(api, entry) {
         // This reader is counted again when it brings them.
         entry.readers -= 1;
         return None;
     }
     Some(take(api, transfer, &entry.block))
+}
+
+/// If it is due and no cores are free, the count goes back, so that the next reader asks again.
+fn is_due_for_thorough(api: &HttpApi, entry: &mut Entry<KeptBlock>) -> bool {
+    if entry.readers == READERS_FOR_THOROUGH && !api.scheduler.has_cores_to_spare() {
+        entry.readers -= 1;
+    }
+    entry.readers == READERS_FOR_THOROUGH
 }
 
 /// Shares a block that another reader has asked for.
