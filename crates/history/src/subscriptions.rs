@@ -225,9 +225,12 @@ impl<I: Indexes> Hub<I> {
                     Topic::EVERY => registry.all().collect(),
                     _ => registry.on(topic).collect(),
                 };
+                // In a loop with no lock, the processor fetches many of them from memory at once.
                 for subscription in &audience {
-                    subscription.mailbox.lock().mark(first, last, wakers);
                     (subscription.audience).store(audience.len(), Ordering::Relaxed);
+                }
+                for subscription in audience {
+                    subscription.mailbox.lock().mark(first, last, wakers);
                 }
             }
         });

@@ -17,6 +17,20 @@ use crate::timing::{LULL, MAX_REFILL_REST, THROTTLE_INTERVAL, TOLERATED_PROBE_DE
 const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(30);
 /// So many resumes or connections within one [`LULL`] are a storm. That is 640 a second.
 const ARRIVALS_IN_A_STORM: u64 = 32;
+/// So many dials that wait for their handshakes are a storm too, however slowly it gets through.
+const WAITING_DIALS_IN_A_STORM: usize = 64;
+/// The longest that a copy stands still for a resuming fleet. Go gives up its dials after as long.
+const MAX_REST_FOR_RESUMES: Duration = Duration::from_secs(10);
+
+/// What a copy would take from others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Demand {
+    None,
+    /// The store, the network or this process has too much to do.
+    Congested,
+    /// A fleet that needs no copy waits for this process's cores, and nobody waits for the copy.
+    ResumingFleet,
+}
 
 /// A running count of resumes or of connections.
 #[derive(Default)]
@@ -44,6 +58,9 @@ pub struct Congestion {
     nodes_backlog: Option<Instant>,
     resumes: Arrivals,
     connections: Arrivals,
+    /// How many reads have needed a state before the copy, and whether any has had to wait for that.
+    lists: u64,
+    is_copy_awaited: bool,
     probe_sent: Option<Instant>,
     last_round_trip: Duration,
     /// The least round trips of this [`ROUND_TRIP_PERIOD`] and of the one before, and when this one began.
@@ -65,6 +82,12 @@ impl Congestion {
     /// So do the handshakes that come before them. `accepted` counts all connections so far.
     pub fn note_connections(&mut self, accepted: u64, now: Instant) {
         self.backlog = self.connections.advance(accepted, || now).or(self.backlog);
+    }
+
+    /// A read needs a state, and there is no copy yet. It `waits` for that if no slice can serve it.
+    pub fn note_list(&mut self, waits: bool) {
+        self.lists += 1;
+        self.is_copy_awaited |= waits;
     }
 
     pub fn note_nodes_backlog(&mut self, now: Instant) {
@@ -94,7 +117,18 @@ impl Congestion {
         *latest = round_trip.min(*latest);
     }
 
-    pub fn is_present(&self, now: Instant) -> bool {
+    pub fn demand(&self, now: Instant, waiting_dials: usize) -> Demand {
+        let is_resuming = self.resumes.count > self.lists && !self.is_copy_awaited;
+        if is_resuming && waiting_dials >= WAITING_DIALS_IN_A_STORM {
+            Demand::ResumingFleet
+        } else if self.is_present(now) {
+            Demand::Congested
+        } else {
+            Demand::None
+        }
+    }
+
+    fn is_present(&self, now: Instant) -> bool {
         let unanswered_for = self.probe_sent.map_or(Duration::ZERO, |sent| now - sent);
         let usual = (self.least_round_trips).map_or(Duration::ZERO, |([a, b], _)| a.min(b));
         self.backlog.is_some_and(|last| now - last < LULL)
@@ -115,6 +149,8 @@ struct Count {
     issued: usize,
     /// How much longer the copy may stand still. It earns more by running, so it always ends.
     rest_left: Duration,
+    /// The same for a resuming fleet. This is not earned again.
+    rest_for_resumes_left: Duration,
 }
 
 impl Throttle {
@@ -126,6 +162,7 @@ impl Throttle {
                 allowed,
                 issued: allowed,
                 rest_left: MAX_REFILL_REST,
+                rest_for_resumes_left: MAX_REST_FOR_RESUMES,
             }),
         }
     }
@@ -143,16 +180,21 @@ impl Throttle {
     }
 
     /// Call once in each [`THROTTLE_INTERVAL`].
-    pub fn adjust(&self, is_congested: bool) {
+    pub fn adjust(&self, demand: Demand) {
         let mut count = self.count.lock();
-        count.allowed = match is_congested {
-            true => (count.allowed / 2).max(usize::from(count.rest_left.is_zero())),
-            false => self.most.min(count.allowed + 1),
+        count.allowed = match demand {
+            Demand::None => self.most.min(count.allowed + 1),
+            Demand::ResumingFleet if !count.rest_for_resumes_left.is_zero() => 0,
+            _ => (count.allowed / 2).max(usize::from(count.rest_left.is_zero())),
         };
-        count.rest_left = match count.allowed {
-            0 => count.rest_left.saturating_sub(THROTTLE_INTERVAL),
-            _ => MAX_REFILL_REST.min(count.rest_left + THROTTLE_INTERVAL),
-        };
+        if count.allowed == 0 {
+            count.rest_left = count.rest_left.saturating_sub(THROTTLE_INTERVAL);
+            count.rest_for_resumes_left = count
+                .rest_for_resumes_left
+                .saturating_sub(THROTTLE_INTERVAL);
+        } else {
+            count.rest_left = MAX_REFILL_REST.min(count.rest_left + THROTTLE_INTERVAL);
+        }
         if count.issued < count.allowed {
             count.issued += 1;
             self.turns.add_permits(1);
@@ -172,7 +214,11 @@ mod tests {
         let running =
             || Vec::from_iter(std::iter::from_fn(|| throttle.turn().now_or_never())).len();
         let after = |is_congested| {
-            throttle.adjust(is_congested);
+            throttle.adjust(if is_congested {
+                Demand::Congested
+            } else {
+                Demand::None
+            });
             running()
         };
         assert_eq!([false; 9].map(after), [2, 3, 4, 5, 6, 7, 8, 8, 8]);
@@ -183,6 +229,27 @@ mod tests {
             MAX_REFILL_REST
         );
         assert_eq!([true; 4].map(after), [0, 1, 0, 1]);
+    }
+
+    #[test]
+    fn a_copy_that_nobody_waits_for_stands_still_for_longer_while_a_resuming_fleet_dials() {
+        let seconds_stopped = |resumes, lists, waits, dials| {
+            let (mut congestion, now) = (Congestion::default(), Instant::now());
+            (0..resumes).for_each(|_| congestion.note_resume(|| now));
+            (0..lists).for_each(|_| congestion.note_list(waits));
+            congestion.note_backlog(now);
+            let throttle = Throttle::new(0, 8);
+            let stopped = (1..).find(|_| {
+                throttle.adjust(congestion.demand(now, dials));
+                throttle.turn().now_or_never().is_some()
+            });
+            (THROTTLE_INTERVAL * stopped.unwrap()).as_secs()
+        };
+        assert_eq!(seconds_stopped(100, 5, false, 1000), 10);
+        assert_eq!(seconds_stopped(100, 5, false, 10), 4);
+        assert_eq!(seconds_stopped(100, 1, true, 1000), 4);
+        assert_eq!(seconds_stopped(5, 100, false, 1000), 4);
+        assert_eq!(seconds_stopped(0, 0, false, 1000), 4);
     }
 
     #[test]

@@ -29,7 +29,9 @@ fn start(groups: &[&'static dyn SupportedKxGroup], protocol: &str) -> (SocketAdd
         .unwrap();
     let listener = files.load().unwrap().bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr();
-    tokio::spawn(serve(listener, Router::new(), CancellationToken::new()));
+    let thread = async || format!("on {:?}.", std::thread::current().name());
+    let routes = Router::new().route("/livez", axum::routing::get(thread));
+    tokio::spawn(serve(listener, routes, CancellationToken::new()));
 
     let mut roots = RootCertStore::empty();
     let ca = PemFile::read(&files.ca.unwrap()).unwrap();
@@ -53,6 +55,29 @@ async fn connect((address, connector): &(SocketAddr, TlsConnector)) -> TlsStream
         .connect("127.0.0.1".try_into().unwrap(), socket)
         .await
         .unwrap()
+}
+
+/// The shipped balancer closes all connections of a cache that leaves this unanswered for 2 s.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_balancers_kept_check_leaves_the_queue_of_the_threads_that_serve() {
+    let (address, _) = start(&[kx_group::X25519], "h2");
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let mut ask = async || {
+        let request = b"GET /livez HTTP/1.1\r\nHost: cache\r\n\r\n";
+        socket.write_all(request).await.unwrap();
+        let mut answer = Vec::new();
+        while !answer.ends_with(b").") {
+            assert_ne!(socket.read_buf(&mut answer).await.unwrap(), 0);
+        }
+        String::from_utf8(answer).unwrap()
+    };
+    // It moves when it is next woken, which a question that comes at once may be ahead of.
+    for _ in 0..1000 {
+        if ask().await.contains("handshake") {
+            return;
+        }
+    }
+    panic!("it is still answered among the clients");
 }
 
 #[tokio::test]

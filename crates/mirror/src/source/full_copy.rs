@@ -129,12 +129,13 @@ impl Source for FullCopy {
     }
 
     async fn state(&self, read: &Read, age: Age) -> Result<State, Refusal> {
-        if !self.history().view().has_state
-            && let Ok(view) = self
-                .slice(read, Wants::State, None, age, IfNotYet::AskAgain)
-                .await?
-        {
-            return State::latest(view);
+        if !self.history().view().has_state {
+            let slice = self.slice(read, Wants::State, None, age, IfNotYet::AskAgain);
+            let slice = slice.await?;
+            self.0.upstream.congestion.lock().note_list(slice.is_err());
+            if let Ok(view) = slice {
+                return State::latest(view);
+            }
         }
         State::latest(self.copy(Wants::State, age).await?)
     }

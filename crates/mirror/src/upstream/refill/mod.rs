@@ -179,7 +179,7 @@ async fn steer(upstream: &Upstream, throttle: &Throttle) -> Infallible {
         sleep(THROTTLE_INTERVAL).await;
         let (now, mut congestion) = (Instant::now(), upstream.congestion.lock());
         congestion.note_connections(tidemark_net::monitoring::accepted_connections(), now);
-        throttle.adjust(congestion.is_present(now));
+        throttle.adjust(congestion.demand(now, tidemark_net::monitoring::waiting_dials()));
     }
 }
 
