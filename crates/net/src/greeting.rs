@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use tokio::sync::Semaphore;
+
 use crate::Network;
 use crate::capacity::CAPACITY;
 use crate::dials::{Dials, FirstRequests, Outcome, Ticket};
@@ -13,7 +15,7 @@ use crate::monitoring::COUNTERS;
 use crate::opening::Opening;
 use crate::preface::Sniffed;
 use crate::socket::{Io, Socket};
-use crate::threads::run_handshake;
+use crate::threads::{self, run_handshake};
 use crate::tls::Tls;
 
 /// What one port needs for that.
@@ -65,7 +67,10 @@ impl Greeter {
         let Opening { origin, dial, .. } = self.unless_in_the_way(is_over_limit, opening).await??;
         // A health check in plain text waits for no turn.
         let Some(dial) = dial else {
-            let speaking = Speaking::wait(Box::new(socket));
+            let speaking = async {
+                set_apart_if_kept_check(&mut socket).await?;
+                Speaking::wait(Box::new(socket)).await
+            };
             let speaking = self.unless_in_the_way(is_over_limit, speaking).await??;
             return Ok(Some((speaking, Client::without_tls())));
         };
@@ -125,6 +130,25 @@ impl Greeter {
             }
         }
     }
+}
+
+/// The shipped balancer closes all connections of a server that leaves this question unanswered for 2 s.
+/// In a storm, the threads that serve can be further behind than that. So they do not answer it.
+async fn set_apart_if_kept_check(socket: &mut Socket) -> std::io::Result<()> {
+    const QUESTION: &[u8] = b"HEAD /livez ";
+    /// Anybody can ask, and those threads also follow the store.
+    static SEATS: Semaphore = Semaphore::const_new(64);
+    let is_check = socket.peek::<{ QUESTION.len() }, _>(|first| first == QUESTION);
+    if is_check.await?
+        && !threads::is_single_threaded()
+        && let Ok(seat) = SEATS.try_acquire()
+        // If no descriptor is left, it is answered where it is.
+        && socket.move_to(threads::apart(), seat).is_ok()
+    {
+        // It moves before its first answer, whose delay the balancer does not judge.
+        threads::end_step().await;
+    }
+    Ok(())
 }
 
 /// False if the dial is spare, or its client has given up.

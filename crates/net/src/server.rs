@@ -268,17 +268,10 @@ impl<S: Service> Port<S> {
             return speak(speaking, service, peer, self.clock, &self.limits).await;
         };
         assert_eq!(peer.caller, Caller::unauthenticated(), "despite {lack:?}");
-        let connection = peer.connection.clone();
         let refuse = move |request: &Request<Body>| refusal::unauthenticated(request, lack);
         let checks = FromFn(move |request: Request<Body>| match request.uri().path() {
             // A balancer asks this again and again on one connection, which no queue of dials delays.
-            // Nor may the queue of an overloaded server, whose silence would make it close all connections.
-            "/livez" => {
-                if request.uri().query().is_none() {
-                    connection.move_to(crate::threads::for_handshakes());
-                }
-                service.respond(request)
-            }
+            "/livez" => service.respond(request),
             _ => health_checks_only(&service, request, refuse),
         });
         Box::pin(timeout(

@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::pin::Pin;
 use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,6 +14,8 @@ use rustix::io::Errno;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, Sleep};
 
 use crate::link_delay::Sampler;
@@ -70,6 +72,8 @@ pub(crate) struct Socket {
     next_check: Pin<Box<Sleep>>,
     connection: Option<Connection>,
     sampler: Sampler,
+    /// See [`Socket::move_to`].
+    seat: Option<SemaphorePermit<'static>>,
 }
 
 impl Socket {
@@ -86,6 +90,7 @@ impl Socket {
             next_check: Box::pin(tokio::time::sleep(first_check)),
             connection: None,
             sampler: Sampler::default(),
+            seat: None,
         })
     }
 
@@ -95,6 +100,20 @@ impl Socket {
         *connection.shared.wire.lock() = Some(self.stream.as_raw_fd());
         self.connection = Some(connection);
         self
+    }
+
+    /// Like [`Connection::move_to`], but `threads` also wait for the socket, so that the present ones
+    /// cannot delay it at all. It keeps `seat` until it is closed.
+    pub fn move_to(&mut self, threads: Handle, seat: SemaphorePermit<'static>) -> io::Result<()> {
+        let copy = self.stream.as_fd().try_clone_to_owned()?;
+        let _entered = threads.enter();
+        let stream = TcpStream::from_std(copy.into())?;
+        if let Some(connection) = &self.connection {
+            *connection.shared.wire.lock() = Some(stream.as_raw_fd());
+            connection.move_to(threads.clone());
+        }
+        (self.stream, self.seat) = (stream, Some(seat));
+        Ok(())
     }
 
     /// See [`Connection::is_proxied`].

@@ -65,7 +65,7 @@ static HANDSHAKES: LazyLock<Runtime> = LazyLock::new(|| {
             .thread_name("handshake")
             .worker_threads(Handle::current().metrics().num_workers())
             .on_thread_start(give_way)
-            .enable_all(),
+            .enable_time(),
     )
     .expect("threads can be started")
 });
@@ -224,15 +224,6 @@ pub async fn end_step() {
         Poll::Pending
     };
     poll_fn(pause).await
-}
-
-/// The threads of [`run_handshake`]. They have few tasks at a time, so none waits long.
-pub(crate) fn for_handshakes() -> Handle {
-    if is_single_threaded() {
-        Handle::current()
-    } else {
-        HANDSHAKES.handle().clone()
-    }
 }
 
 /// Runs a TLS handshake on threads that give way to those that serve. There are as many of each.

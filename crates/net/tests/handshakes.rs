@@ -29,8 +29,7 @@ fn start(groups: &[&'static dyn SupportedKxGroup], protocol: &str) -> (SocketAdd
         .unwrap();
     let listener = files.load().unwrap().bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr();
-    let thread = async || format!("on {:?}.", std::thread::current().name());
-    let routes = Router::new().route("/livez", axum::routing::get(thread));
+    let routes = Router::new().route("/livez", axum::routing::get(async || "ok"));
     tokio::spawn(serve(listener, routes, CancellationToken::new()));
 
     let mut roots = RootCertStore::empty();
@@ -58,26 +57,32 @@ async fn connect((address, connector): &(SocketAddr, TlsConnector)) -> TlsStream
 }
 
 /// The shipped balancer closes all connections of a cache that leaves this unanswered for 2 s.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_balancers_kept_check_leaves_the_queue_of_the_threads_that_serve() {
-    let (address, _) = start(&[kx_group::X25519], "h2");
-    let mut socket = TcpStream::connect(address).await.unwrap();
-    let mut ask = async || {
-        let request = b"GET /livez HTTP/1.1\r\nHost: cache\r\n\r\n";
-        socket.write_all(request).await.unwrap();
-        let mut answer = Vec::new();
-        while !answer.ends_with(b").") {
-            assert_ne!(socket.read_buf(&mut answer).await.unwrap(), 0);
-        }
-        String::from_utf8(answer).unwrap()
+#[test]
+fn a_balancers_kept_check_is_answered_while_the_threads_that_serve_are_busy() {
+    use std::io::{BufRead, BufReader, Write};
+
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(1).enable_all().build().unwrap();
+    let (address, _) = runtime.block_on(async { start(&[kx_group::X25519], "h2") });
+    let mut socket = std::net::TcpStream::connect(address).unwrap();
+    (socket.set_read_timeout(Some(Duration::from_secs(30)))).unwrap();
+    let mut lines = BufReader::new(socket.try_clone().unwrap()).lines();
+    let mut ask = || {
+        let question = b"HEAD /livez HTTP/1.1\r\nHost: cache\r\n\r\n";
+        socket.write_all(question).unwrap();
+        let head = lines.by_ref().map(|line| line.expect("no answer came"));
+        Vec::from_iter(head.take_while(|line| !line.is_empty())).remove(0)
     };
-    // It moves when it is next woken, which a question that comes at once may be ahead of.
-    for _ in 0..1000 {
-        if ask().await.contains("handshake") {
-            return;
-        }
-    }
-    panic!("it is still answered among the clients");
+    assert_eq!(ask(), "HTTP/1.1 200 OK");
+
+    let (_release, released) = std::sync::mpsc::channel::<()>();
+    let (tell, is_busy) = std::sync::mpsc::channel();
+    runtime.spawn(async move {
+        tell.send(()).unwrap();
+        _ = released.recv();
+    });
+    is_busy.recv().unwrap();
+    assert_eq!(ask(), "HTTP/1.1 200 OK");
 }
 
 #[tokio::test]
