@@ -16,7 +16,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor, RuntimeMetrics};
+use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
@@ -24,8 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::reserve::Reserve;
 
 static POOL_GIVES_WAY: AtomicBool = AtomicBool::new(false);
-/// A cache has these, for the threads that serve and for those of [`apart`].
-static SERVING_RESERVE: OnceLock<Arc<Reserve>> = OnceLock::new();
+static KEEPS_RESERVE: AtomicBool = AtomicBool::new(false);
 static APART_RESERVE: OnceLock<Arc<Reserve>> = OnceLock::new();
 
 static POOL: LazyLock<Runtime> = LazyLock::new(|| {
@@ -42,7 +41,7 @@ static APART: LazyLock<Runtime> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let (mut builder, workers) = (Builder::new_multi_thread(), cores.clamp(2, 8));
     builder.thread_name("apart").worker_threads(workers);
-    if SERVING_RESERVE.get().is_some() {
+    if KEEPS_RESERVE.load(Ordering::Relaxed) {
         let reserve = Reserve::of(&mut builder, workers).expect("threads can be started");
         _ = APART_RESERVE.set(reserve);
     }
@@ -79,21 +78,9 @@ pub fn start(builder: &mut Builder) -> std::io::Result<Runtime> {
     Ok(runtime)
 }
 
-/// Builds the runtime of a cache, which must never be dropped. While that is calm, one thread serves.
-pub fn start_with_reserve() -> std::io::Result<Runtime> {
-    let mut builder = Builder::new_multi_thread();
-    // A runtime's workers begin to sleep before it can be asked how many they are.
-    let asked = std::env::var("TOKIO_WORKER_THREADS").ok();
-    let workers = asked.and_then(|it| it.parse().ok());
-    let workers = workers.or(std::thread::available_parallelism().ok());
-    _ = SERVING_RESERVE.set(Reserve::of(&mut builder, workers.map_or(1, usize::from))?);
-    start(builder.enable_all())
-}
-
-/// The time that the workers of the runtime that serves, which has these `metrics`, have spent on tasks.
-pub fn serving_time(metrics: &RuntimeMetrics) -> Duration {
-    let each = (0..metrics.num_workers()).map(|it| metrics.worker_total_busy_duration(it));
-    (SERVING_RESERVE.get().and_then(|it| it.busy_time())).unwrap_or_else(|| each.sum())
+/// Has one of the threads of [`apart`] do all their work while it keeps up. Call it before they are first used.
+pub fn keep_reserve() {
+    KEEPS_RESERVE.store(true, Ordering::Relaxed);
 }
 
 /// A server calls this before it serves, since tokio panics if the system refuses a runtime its thread.

@@ -90,8 +90,10 @@ fn start_threads(command: &Command) -> std::io::Result<tokio::runtime::Runtime> 
             tidemark_net::threads::make_pool_give_way();
             tidemark_net::threads::overflow::runtime(options.threads.get())?
         }
-        Command::Cache(_) => tidemark_net::threads::start_with_reserve()?,
         _ => {
+            if let Command::Cache(_) = command {
+                tidemark_net::threads::keep_reserve();
+            }
             tidemark_net::threads::start(tokio::runtime::Builder::new_multi_thread().enable_all())?
         }
     };

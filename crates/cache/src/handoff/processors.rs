@@ -75,9 +75,11 @@ impl Utilization {
         let Some(threads) = &self.threads else {
             return 0.0;
         };
+        let of_threads =
+            (0..threads.num_workers()).map(|it| threads.worker_total_busy_duration(it));
         let busy = [
             processor_time() / self.cores,
-            tidemark_net::threads::serving_time(threads) / threads.num_workers() as u32,
+            of_threads.sum::<Duration>() / threads.num_workers() as u32,
         ];
         let before = std::mem::replace(&mut self.busy, busy);
         let elapsed = std::mem::replace(&mut self.measured, Instant::now()).elapsed();

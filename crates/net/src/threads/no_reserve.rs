@@ -1,7 +1,6 @@
 //! Stands in for `reserve.rs` in a build that lacks Linux's timers or tokio's hooks. No worker is ever held.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::runtime::Builder;
 
@@ -11,10 +10,6 @@ impl Reserve {
     pub fn of(builder: &mut Builder, workers: usize) -> std::io::Result<Arc<Self>> {
         builder.worker_threads(workers);
         Ok(Arc::new(Self))
-    }
-
-    pub fn busy_time(&self) -> Option<Duration> {
-        None
     }
 
     pub fn release_all(&self) {}

@@ -1,7 +1,7 @@
 //! Keeps all but one of a runtime's workers in reserve, for as long as that one keeps up.
 //!
-//! tokio wakes a second worker whenever two tasks are ready, and that one wakes a third. In a calm cache
-//! they most often find nothing to do, which cost more than the work itself (journal/calm-days.md).
+//! tokio wakes a second worker whenever two tasks are ready, and that one wakes a third. Of the threads that
+//! follow the store, they most often find nothing to do, and were half of all wake-ups (journal/calm-days.md).
 //! tokio wakes no worker that is running a task. So an idle one is given a task that blocks it, and a timer
 //! in the kernel lets it go as soon as all the others have been busy for a moment.
 
@@ -19,9 +19,9 @@ use tokio::runtime::Builder;
 
 /// The longest that a task waits while workers are in reserve. The first is let go after this, and all
 /// the others after half as long again.
-const PATIENCE: Duration = Duration::from_micros(500);
+const PATIENCE: Duration = Duration::from_millis(3);
 /// For so long after that, no worker goes back.
-const ALERT: Duration = Duration::from_millis(10);
+const ALERT: Duration = Duration::from_millis(6);
 /// Nor does any while the last such period had more work than one worker could have done.
 const PERIOD: Duration = Duration::from_millis(100);
 
@@ -122,11 +122,6 @@ impl Reserve {
             })
             .on_after_task_poll(|_| POLLS.set(POLLS.get() + 1));
         Ok(reserve)
-    }
-
-    /// The time that all workers together have spent on tasks. tokio's own figure includes the reserve.
-    pub fn busy_time(&self) -> Option<Duration> {
-        Some(self.change(|roll| roll.busy))
     }
 
     /// Lets all workers go, for a moment.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use tokio::runtime::Handle;
 
-use super::{APART, APART_RESERVE, HANDSHAKES, POOL, SERVING_RESERVE};
+use super::{APART, APART_RESERVE, HANDSHAKES, POOL};
 
 /// No worker is kept from its tasks for longer, besides the job itself.
 const PATIENCE: Duration = Duration::from_millis(20);
@@ -17,8 +17,12 @@ const PATIENCE: Duration = Duration::from_millis(20);
 pub async fn all(job: fn()) {
     let own = Handle::current();
     for threads in [&own, POOL.handle(), APART.handle(), HANDSHAKES.handle()] {
-        let reserves = [SERVING_RESERVE.get(), APART_RESERVE.get()];
-        reserves.iter().flatten().for_each(|it| it.release_all());
+        if let Some(reserve) = APART_RESERVE
+            .get()
+            .filter(|_| threads.id() == APART.handle().id())
+        {
+            reserve.release_all();
+        }
         workers(threads, job, PATIENCE).await;
     }
     blocking_threads(job).await;
