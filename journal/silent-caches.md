@@ -40,6 +40,6 @@ A first draft made a new connection for each question, since a TLS port closed a
 
 ## What is left
 
-The goals of 5 and 8 s are missed, because the other caches need about 10 s to leave the lost kube-apiserver. By reading, a check every second with a timeout of 2 s is followed by 3 to 4 s in `stays_unready` (`gateway/src/kinds/supplier.rs`), and requests that are under way there wait for their own timeouts.
+The goals of 5 and 8 s were missed then, because the other caches needed about 10 s more. [A second watch](lost-machines.md) has since removed that wait.
 
 A cache that freezes in the moment between a new connection and its first answer is left to the keepalives and the clients' pings. That moment comes every 5 s, and lasts a round trip.

@@ -171,3 +171,35 @@ func TestGatewayWithAStalledKindGivesItsClientsAwayUnlessAllAreStalled(t *testin
 	isThin[0].Store(false)
 	awaitStatus(caches[0], "stalled_kind", "<nil>")
 }
+
+// It passes every check of its health, so the cache has no reason to leave it.
+func TestGatewayWatchesASecondKubeAPIServerWhileItsOwnTrails(t *testing.T) {
+	t.Parallel()
+	z := newZoo(t, harness.Newest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 2))
+	write, cache := z.numberedWriter(), z.StartCaches(1)[0]
+	const large, round = 10_100, 20_000
+	write(large)
+	var isThin [2]atomic.Bool
+	var relays []string
+	for i, server := range z.APIServers {
+		relays = append(relays, startRelay(t, server.Address(), func(bytes []byte) {
+			// 20 KB a second.
+			for left := len(bytes); left > 0 && isThin[i].Load(); left -= 200 {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}))
+	}
+	cache.Crash()
+	cache.Argv[slices.Index(cache.Argv, "--apiservers")+1] = strings.Join(relays, ",")
+	z.cache = cache.Launch().Await().HTTP
+	z.awaitFromMemory(numberedMaps + "?limit=1")
+	// Whichever of the two shows the kind, it trails in one of the rounds.
+	for i := range isThin {
+		isThin[i].Store(true)
+		write(round)
+		z.awaitFromMemory(numberedMaps + "?limit=1")
+		isThin[i].Store(false)
+	}
+	assert.Contains(t, cache.Log(), "the watch of a kind is late")
+	z.expectFromMemory(numberedMaps)
+}

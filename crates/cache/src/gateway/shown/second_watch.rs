@@ -177,6 +177,8 @@ impl SecondWatch {
                 second.progress = Progress::at(&version);
                 return version;
             }
+            // kube-apiserver soon ends a watch that has much to catch up on.
+            second.has_led |= second.progress.shown > self.contest.first.shown;
             self.versions = None;
             self.contest.end_second(true);
         }

@@ -1,0 +1,48 @@
+# Following a kind past a lost machine
+
+**Result, which stands.** When a kind's watch is half a second late, the cache opens a second one at another kube-apiserver with the same defaults, and
+fetches wherever it gets an answer. RESULT
+
+## The problem
+
+[The balancer](silent-caches.md) tells a lost machine's clients after 2.5 s, but the fleet was fresh only after 13.6 s if the machine died, and 15.3 s if it froze.
+We blamed our own timers: a check each second with a timeout of 2 s, and then 3 to 4 s in `stays_unready`. **That was only half of it.**
+
+The kube-apiservers that are left still use the lost member of etcd. Their client deals calls out to all members in turn. From gRPC's settings, it should give a member up after
+about 10 s if it died and 40 s if it froze. In the caches' logs, both survivors fail their `/readyz` every few seconds, and the first list of a move can hang for its whole 10 s.
+And by the same dealing, one in three of their own watches is on the lost member, so that the watch cache of that kind stands still. So the place to move to may be no better, and its `/readyz` does not tell.
+
+## Options
+
+Only the last was built.
+
+| Way | Judgement |
+| --- | --- |
+| Shorter checks, and an earlier move | A move lists the kind again, and holds its lists meanwhile. A busy server would be left in a storm, just when a list costs most. And one time in three the move leads to a stalled watch cache |
+| Always watch every kind at two servers | No delay at all, but it doubles what following costs on [calm days](calm-days.md) |
+| Fetch each late version at another server | One request for each write, from each cache. It remains as the last resort |
+| A second watch on demand | Chosen. It changes no state, so a false alarm costs one watch for 2 s |
+
+## The design
+
+- **The store says what is late.** etcd has named the change, so no clock or check has to guess whether a kind is only quiet. That covers a server that is dead, frozen, cut off from etcd, or merely slow.
+- **Standbys are found ahead of need** (`gateway/src/kinds/standbys.rs`), 4 to 8 s after a kind's first read. A standby has the history's defaults, and has shown that it keeps the kind in our store.
+  Both take requests that hang during the fault. A version counts only under the key and the revision that etcd has named, as before.
+- **The second watch must earn its keep** (`cache/src/gateway/shown/second_watch.rs`). It is closed once the first has caught up. If it has not overtaken a working first watch within 2 s, the
+  pause before the next trial doubles, up to 64 s. So a cache that is itself the slow one, or a tier that is busy everywhere, gets little more load.
+- **Meanwhile a fetch is sent again** after 100 ms, or four times the last one's duration, up to twice at each server. Only the followed process can say that a version does not exist.
+- **Silent is not the same as unready.** A slow check also asks `/readyz` without etcd, which flow control exempts. A server that answers nothing for 2 s comes last, and its reads are repeated elsewhere, even while no other is ready.
+
+The first version opened a second watch only on total silence. A run with 20,000 nodes then showed four caches staying for minutes with a kube-apiserver that only trailed, so the rule became "late".
+That rule has run only in its unit tests.
+
+## Measured
+
+`compat/bench nodes` with 200 nodes, 2,000 pods and 100 writes a second, in single runs on eight shared cores of a machine whose load was 70 to 150. Times are from the fault, and every informer ended with the right contents.
+
+TABLE
+
+## What is left
+
+- Custom kinds, and services whose form depends on a flag, get no second watch, since equal defaults do not prove equal forms there. Nor does a cache that knows only a balancer's address, or any kind in its first 8 s. They wait for the move.
+- An administrator's slowest get still takes 10 to 19 s. While a kind moves, gets are forwarded, and one in three meets the lost member of etcd, as do lease renewals. Serving gets from the old state until the new list is in would end that.
