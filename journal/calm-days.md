@@ -1,7 +1,7 @@
 # What the caches cost with no fault
 
 **Both goals are missed.** Probes of etcd fell by 60%, kube-apiserver no longer sends every lease to every cache, and the threads that follow the store wake half as often.
-But the caches' processor time fell by about a tenth, where the goal was a half, and 1,000 calm nodes still cost more with caches than without.
+But the one change that was timed by itself saves about 7% of a cache's processor time, where the goal was a half, and 1,000 calm nodes still cost more with caches than without.
 
 **No figure here is from a quiet machine.** All are single runs of `compat/bench nodes -scenarios calm-haproxy` with four workers, on eight shared cores, at a load of 25 to 150. So trust the counts.
 Times compare only caches that ran side by side in one cluster, whose shares of the nodes differ by a few percent. [ordinary-days](ordinary-days.md) has the quiet baselines.
@@ -45,8 +45,8 @@ Three caches of one build, side by side. Each cell has milliseconds of processor
 | 0.5 ms; 3 ms | 75; 586 | 122; 916 | 172; 1,039 | 85; 753 |
 | 2 ms; 10 ms | 74; 563 | 106; 662 | 167; 1,027 | 75; 623 |
 
-**Only the threads that follow keep one, with 3 ms.** Among those that serve, a short patience gained nothing, and a long one would delay each crowd's event by as much. 2fb322aa has that design. With 0.5 ms for both,
-the alarm rang 200 times a second, and the gain was nil.
+**Only the threads that follow keep one, with 3 ms.** Among those that serve, a short patience gained nothing, and a long one would delay each crowd's event by as much. 2fb322aa has that design. With 0.5 ms for both, and 700 writes a second,
+the alarm rang 200 times a second, and 2fb322aa took as long as 22298ec6 beside it.
 
 We had guessed that half the wake-ups would be half the time. They were a tenth, probably because most of a wake-up's cost is running with cold processor caches, which the one useful wake-up still pays.
 A quiet machine, whose cores really sleep, may gain more.

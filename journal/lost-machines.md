@@ -1,7 +1,7 @@
 # Following a kind past a lost machine
 
 **Result, which stands.** When a kind's watch is half a second late, the cache opens a second one at another kube-apiserver with the same defaults, and
-fetches wherever it gets an answer. RESULT
+fetches wherever it gets an answer. With 200 nodes, 99% are fresh 3.1 to 4.4 s after a machine dies, and 3.6 s after one freezes. The goals are 5 and 8 s.
 
 ## The problem
 
@@ -34,15 +34,25 @@ Only the last was built.
 - **Silent is not the same as unready.** A slow check also asks `/readyz` without etcd, which flow control exempts. A server that answers nothing for 2 s comes last, and its reads are repeated elsewhere, even while no other is ready.
 
 The first version opened a second watch only on total silence. A run with 20,000 nodes then showed four caches staying for minutes with a kube-apiserver that only trailed, so the rule became "late".
-That rule has run only in its unit tests.
+That rule has run in tests with a thin link, and not yet at that size.
 
 ## Measured
 
 `compat/bench nodes` with 200 nodes, 2,000 pods and 100 writes a second, in single runs on eight shared cores of a machine whose load was 70 to 150. Times are from the fault, and every informer ended with the right contents.
 
-TABLE
+| Build | Fault, and seed | 99% of nodes are fresh, s | Relisted | An administrator's slowest get; list, s |
+| --- | --- | --- | --- | --- |
+| 22298ec6 | Dead, 1 | 12.6 | 0.4% | 19.3; 13.1 |
+| The first version, at a load of 150, in which the balancer needed 6.6 s | Dead, 1 | 8.2 | 0 | 10.7; 1.6 |
+| 2fb322aa | Dead, 1 | 3.1 | 0 | 2.9; 2.9 |
+| | Dead, 2 | 3.5 | 0 | 11.0; 1.7 |
+| | Dead, 3 | 4.4 | 0 | 9.3; 10.3 |
+| | Frozen, 1 | 3.5 | 0 | 19.2; 1.3 |
+| | Frozen, 3 | 3.6 | 0 | 26.4; 24.1 |
+
+The balancer's 2.5 s are now most of that time. The second watch and the rule for silent servers were not timed apart.
 
 ## What is left
 
 - Custom kinds, and services whose form depends on a flag, get no second watch, since equal defaults do not prove equal forms there. Nor does a cache that knows only a balancer's address, or any kind in its first 8 s. They wait for the move.
-- An administrator's slowest get still takes 10 to 19 s. While a kind moves, gets are forwarded, and one in three meets the lost member of etcd, as do lease renewals. Serving gets from the old state until the new list is in would end that.
+- An administrator's slowest read still takes up to 26 s. By reading: while a kind moves, its lists wait and its gets are forwarded, and one request in three meets the lost member of etcd, as do lease renewals. Serving from the old state until the new list is in would end that.

@@ -36,10 +36,11 @@ func TestGatewayDoesNotFollowLeasesForAGet(t *testing.T) {
 	z, _ := startShown(t)
 	leases := "/apis/coordination.k8s.io/v1/namespaces/default/leases"
 	z.write("POST", leases, `{"metadata":{"name":"node"}}`)
-	z.expectFromMemory("/api/v1/namespaces/default")
+	z.awaitFromMemory("/api/v1/namespaces")
 	_, isFromMemory := z.answerOf(z.cache + leases + "/node")
 	assert.False(t, isFromMemory)
-	z.expectFromMemory(leases, leases+"/node")
+	z.awaitFromMemory(leases)
+	z.awaitFromMemory(leases + "/node")
 }
 
 // A newer kube-apiserver's fields cannot be written as JSON here, and neither can the year 10000.
