@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -63,8 +64,13 @@ func (r managedReader) listAndWatch(path, query string) (next func() string, rev
 		_, revision = r.fromMemory(path)
 		response := r.openWatch(path+"?"+query, revision)
 		if next = eventsOf(response); response.Header.Get(fromMemoryHeader) == "" {
-			response.Body.Close()
-			return fmt.Errorf("the watch of %s does not come from memory: %s", path, response.Status)
+			// A refusal lacks that header too. It ends at once, and must not be taken for a forwarded watch.
+			closing := time.AfterFunc(time.Second, func() { response.Body.Close() })
+			body, _ := io.ReadAll(response.Body)
+			closing.Reset(0)
+			require.Equal(r.t, http.StatusOK, response.StatusCode, "%s", body)
+			require.NotContains(r.t, string(body), `"ERROR"`)
+			return fmt.Errorf("the watch of %s does not come from memory", path)
 		}
 		return nil
 	})
