@@ -1,9 +1,9 @@
 # What the caches cost with no fault
 
-**Both goals are missed.** Probes of etcd fell by 60%, kube-apiserver no longer sends every lease to every cache, and the threads that follow the store wake half as often.
-But the one change that was timed by itself saves about 7% of a cache's processor time, where the goal was a half, and 1,000 calm nodes still cost more with caches than without.
+**Both goals are missed.** Probes of etcd fell by 60%, and kube-apiserver no longer sends every lease to every cache. But on 32 quiet cores, in one run each, 1,000 calm nodes took 3.10 cores at 3bc84a2e and 3.27 on 0.7.0, where the direct route takes 2.23.
+A reserve of idle workers saved about 7% of a cache's processor time, and was removed again.
 
-**No figure here is from a quiet machine.** All are single runs of `compat/bench nodes -scenarios calm-haproxy` with four workers, on eight shared cores, at a load of 25 to 150. So trust the counts.
+**No figure below is from a quiet machine.** All are single runs of `compat/bench nodes -scenarios calm-haproxy` with four workers, on eight shared cores, at a load of 25 to 150. So trust the counts.
 Times compare only caches that ran side by side in one cluster, whose shares of the nodes differ by a few percent. [ordinary-days](ordinary-days.md) has the quiet baselines.
 
 ## Where the time went
@@ -30,7 +30,7 @@ With 700 pod writes a second, the kind's history takes 14%, clients' connections
 | Each `/readyz` sent a probe, and each balancer asks four times a second. Now one check in 200 ms does, the others wait for the next probe, and a heartbeat is sent only if no probe was. A check is still proven by a probe that was sent after it came | 7c79b312 | 74 probes a second became 29 |
 | Idle members of etcd are greeted once a second, since their sentinel shows nearly every break | 7c79b312 | 24 calls a second |
 | The ends of connections and of processes are awaited, and not polled. The kinds' ticks share one beat | e014e9e0 | About 400 timers a second in each cache, by their periods |
-| Idle workers are held in reserve | fe97266c | Below |
+| Idle workers are held in reserve | fe97266c and 50088e12, since removed | Below |
 
 ## The reserve
 
@@ -45,13 +45,16 @@ Three caches of one build, side by side. Each cell has milliseconds of processor
 | 0.5 ms; 3 ms | 75; 586 | 122; 916 | 172; 1,039 | 85; 753 |
 | 2 ms; 10 ms | 74; 563 | 106; 662 | 167; 1,027 | 75; 623 |
 
-**Only the threads that follow keep one, with 3 ms.** Among those that serve, a short patience gained nothing, and a long one would delay each crowd's event by as much. 2fb322aa has that design. With 0.5 ms for both, and 700 writes a second,
+**In 50088e12 only the threads that follow kept one, with 3 ms.** Among those that serve, a short patience gained nothing, and a long one would delay each crowd's event by as much. 2fb322aa has that design. With 0.5 ms for both, and 700 writes a second,
 the alarm rang 200 times a second, and 2fb322aa took as long as 22298ec6 beside it.
 
 We had guessed that half the wake-ups would be half the time. They were a tenth, probably because most of a wake-up's cost is running with cold processor caches, which the one useful wake-up still pays.
 A quiet machine, whose cores really sleep, may gain more.
 
 Two ways to hold a worker were rejected from tokio's source. In the park hook it still counts as searching, which suppresses every other wake-up. And a plain blocking task can strand the tasks that have yielded on that worker, or its LIFO slot.
+
+**It was removed** because its safety rested on which queues of a tokio worker others can steal from, which tokio does not promise. A change there could strand the task that follows the store.
+That risk, 270 lines and up to 3 ms on the path of an event were too much for 7%.
 
 ## What stands in the way
 

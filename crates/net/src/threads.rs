@@ -3,16 +3,11 @@
 //! A single-threaded runtime, such as a simulation's, keeps all of it to itself.
 
 pub mod overflow;
-#[cfg(all(tokio_unstable, target_os = "linux"))]
-mod reserve;
-#[cfg(not(all(tokio_unstable, target_os = "linux")))]
-#[path = "threads/no_reserve.rs"]
-mod reserve;
 pub mod visit;
 
 use std::future::poll_fn;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, LazyLock, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -21,11 +16,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::reserve::Reserve;
-
 static POOL_GIVES_WAY: AtomicBool = AtomicBool::new(false);
-static KEEPS_RESERVE: AtomicBool = AtomicBool::new(false);
-static APART_RESERVE: OnceLock<Arc<Reserve>> = OnceLock::new();
 
 static POOL: LazyLock<Runtime> = LazyLock::new(|| {
     start(
@@ -39,13 +30,13 @@ static POOL: LazyLock<Runtime> = LazyLock::new(|| {
 
 static APART: LazyLock<Runtime> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let (mut builder, workers) = (Builder::new_multi_thread(), cores.clamp(2, 8));
-    builder.thread_name("apart").worker_threads(workers);
-    if KEEPS_RESERVE.load(Ordering::Relaxed) {
-        let reserve = Reserve::of(&mut builder, workers).expect("threads can be started");
-        _ = APART_RESERVE.set(reserve);
-    }
-    start(builder.enable_all()).expect("threads can be started")
+    start(
+        Builder::new_multi_thread()
+            .thread_name("apart")
+            .worker_threads(cores.clamp(2, 8))
+            .enable_all(),
+    )
+    .expect("threads can be started")
 });
 
 static FEEDS: LazyLock<Runtime> = LazyLock::new(|| {
@@ -76,11 +67,6 @@ pub fn start(builder: &mut Builder) -> std::io::Result<Runtime> {
     let runtime = builder.thread_keep_alive(FOR_GOOD).build()?;
     runtime.spawn_blocking(|| {});
     Ok(runtime)
-}
-
-/// Has one of the threads of [`apart`] do all their work while it keeps up. Call it before they are first used.
-pub fn keep_reserve() {
-    KEEPS_RESERVE.store(true, Ordering::Relaxed);
 }
 
 /// A server calls this before it serves, since tokio panics if the system refuses a runtime its thread.

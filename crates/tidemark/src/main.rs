@@ -91,9 +91,6 @@ fn start_threads(command: &Command) -> std::io::Result<tokio::runtime::Runtime> 
             tidemark_net::threads::overflow::runtime(options.threads.get())?
         }
         _ => {
-            if let Command::Cache(_) = command {
-                tidemark_net::threads::keep_reserve();
-            }
             tidemark_net::threads::start(tokio::runtime::Builder::new_multi_thread().enable_all())?
         }
     };

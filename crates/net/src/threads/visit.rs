@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use tokio::runtime::Handle;
 
-use super::{APART, APART_RESERVE, HANDSHAKES, POOL};
+use super::{APART, HANDSHAKES, POOL};
 
 /// No worker is kept from its tasks for longer, besides the job itself.
 const PATIENCE: Duration = Duration::from_millis(20);
@@ -17,12 +17,6 @@ const PATIENCE: Duration = Duration::from_millis(20);
 pub async fn all(job: fn()) {
     let own = Handle::current();
     for threads in [&own, POOL.handle(), APART.handle(), HANDSHAKES.handle()] {
-        if let Some(reserve) = APART_RESERVE
-            .get()
-            .filter(|_| threads.id() == APART.handle().id())
-        {
-            reserve.release_all();
-        }
         workers(threads, job, PATIENCE).await;
     }
     blocking_threads(job).await;
