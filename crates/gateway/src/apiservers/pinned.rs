@@ -81,14 +81,17 @@ impl Pinned {
             || self.servers.is_alone_in_silence(self.server())
     }
 
-    /// Returns once requests cannot reach the process, because only others answer at its address. One
-    /// that is shutting down keeps its open watches for a minute after that.
+    /// Returns once requests cannot reach the process, because only others answer at its address, or nobody
+    /// does while another server is ready. One that is shutting down keeps its open watches for a minute after that.
     pub async fn has_left_its_address(&self) {
         let dials_since = || self.server().dials_since(&self.process);
         loop {
             let next_dial = self.server().has_dialed.notified();
             if dials_since() == Some(0) {
                 next_dial.await;
+                if self.has_a_better() && self.connection().await.is_err() {
+                    return;
+                }
             // While a connection to it takes requests, this dials nothing.
             } else if self.connection().await.is_ok() || dials_since().is_some() {
                 sleep_until(next_beat(POLL_INTERVAL)).await;

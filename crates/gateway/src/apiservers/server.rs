@@ -76,7 +76,7 @@ pub struct Server {
     named_authorities: Arc<NamedAuthorities>,
     /// Where our own latest dials have led, newest first.
     reached: Mutex<VecDeque<Process>>,
-    /// Notified after each of those dials.
+    /// Notified after each of those dials, and after any that fails.
     pub(super) has_dialed: Notify,
     /// How many dials have led to a process that was not in `reached`.
     pub(super) processes_met: AtomicUsize,
@@ -368,6 +368,7 @@ impl Server {
         let connection = self.new_connection(lane).await.inspect_err(|why| {
             *failure = Some((Instant::now(), format!("{why:#}")));
             self.is_ready.store(false, Relaxed);
+            self.has_dialed.notify_waiters();
         })?;
         let connection = Some(connection).filter(|connection| fits(connection));
         pool.connections.lock().extend(connection.clone());
