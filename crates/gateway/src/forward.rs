@@ -66,6 +66,8 @@ pub struct Errand<'a> {
     /// Makes the watch start one revision earlier. Its [`Guard`] hides that from the client.
     pub resume: Option<Resume>,
     pub fence: Option<Fence>,
+    /// See [`AsCaller::feeds_informer`].
+    pub feeds_informer: bool,
 }
 
 /// Slows down a caller who keeps cancelling its requests. Each of those costs a part of a
@@ -116,6 +118,7 @@ impl Errand<'_> {
             is_known: self.is_known,
             needs_http1: self.is_upgrade() || self.has_odd_head(),
             is_repeatable: self.request.method.is_safe() && !self.is_upgrade(),
+            feeds_informer: self.feeds_informer,
         };
         // Only strangers take turns, so that they can hold up nobody else.
         let _turn = match request.shared_lane() {

@@ -52,6 +52,9 @@ pub struct AsCaller<'a> {
     pub needs_http1: bool,
     /// Whether it may be sent again after kube-apiserver may have acted on it.
     pub is_repeatable: bool,
+    /// Whether an informer may keep its answer. If the record of defaults lacks the build that gave that,
+    /// nothing would make it list again when the upgrade is taken back.
+    pub feeds_informer: bool,
 }
 
 impl ApiServers {
@@ -77,6 +80,7 @@ impl ApiServers {
             is_known,
             needs_http1: false,
             is_repeatable: true,
+            feeds_informer: false,
         };
         // A process that has lost etcd goes on allowing what has been revoked since, while memory may have
         // newer objects from another. The reviews of a token or of a path show nobody any object.
@@ -112,6 +116,7 @@ impl AsCaller<'_> {
             (
                 !it.is_ready.load(Relaxed),
                 is_silent,
+                self.feeds_informer && !it.has_recorded_defaults.load(Relaxed),
                 it.unanswered.load(Relaxed),
             )
         });

@@ -62,6 +62,8 @@ pub struct Server {
     pub authority: Authority,
     /// Whether it passed its latest check, and has not failed a connection since.
     pub is_ready: AtomicBool,
+    /// Whether it was lately found to have defaults that are in the store's record.
+    pub has_recorded_defaults: AtomicBool,
     /// Whether its latest check got no answer at all. One that is only busy, or waits for etcd, gives some.
     pub(super) is_silent: watch::Sender<bool>,
     pub(super) reach: Mutex<Reach>,
@@ -232,6 +234,7 @@ impl Server {
             named_authorities,
             reached: Mutex::default(),
             has_dialed: Notify::new(),
+            has_recorded_defaults: false.into(),
             processes_met: AtomicUsize::new(0),
             pools: Default::default(),
             exclusive: Mutex::default(),

@@ -165,6 +165,8 @@ impl Gateway {
             watch,
             resume: None,
             fence: None,
+            feeds_informer: (visit.read)
+                .is_some_and(|it| it.verb != Verb::Get && self.routes.may_have_floor(it)),
         };
         // A later page may be refused because its kind's CRD cannot be read, which shows that there is one.
         let is_revealing = |refusal: &Refusal| {

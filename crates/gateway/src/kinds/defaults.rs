@@ -7,32 +7,27 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
-use futures::future::{join_all, select_all};
+use futures::future::select_all;
 use http::StatusCode;
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::sync::OnceCell;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::string;
 use crate::Defaults;
-use crate::apiservers::{Answer, ApiServers, JSON, Pinned, Query, Server};
+use crate::apiservers::{Answer, JSON, Pinned, Query, Server};
 
 /// Older releases ignore the filter, and send some megabytes.
 const GATES_PATH: &str = "/metrics?name%5B%5D=kubernetes_feature_enabled";
 const GATE_PREFIX: &str = "kubernetes_feature_enabled{";
 const GATES_ATTEMPTS: u32 = 10;
 const GATES_INTERVAL: Duration = Duration::from_secs(1);
-/// A cache that has just started has better things to ask.
-const NAMING_DELAY: Duration = Duration::from_secs(5);
-const NAMING_INTERVAL: Duration = Duration::from_secs(1);
-const NAMING_TIMEOUT: Duration = Duration::from_secs(10);
 const REMEMBERED_PROCESSES: usize = 64;
 
 /// Asks each process once, however many kinds are followed there.
@@ -50,22 +45,6 @@ impl KnownDefaults {
         let known = self.0.lock();
         let (_, name) = (known.iter()).find(|(it, _)| std::ptr::eq(it.server(), server))?;
         name.get().cloned()
-    }
-
-    /// Asks each ready process ahead of need, so that a kind can choose among them, and can move with no wait.
-    pub async fn keep_naming(&self, servers: &Arc<ApiServers>) {
-        let keep_asking = async |server: &Server| {
-            sleep(NAMING_DELAY).await;
-            loop {
-                if server.is_ready.load(Relaxed)
-                    && let Ok(process) = Pinned::to(servers, server).await
-                {
-                    _ = timeout(NAMING_TIMEOUT, self.of(&process)).await;
-                }
-                sleep(NAMING_INTERVAL).await;
-            }
-        };
-        join_all(Vec::from_iter(servers.all().map(keep_asking))).await;
     }
 
     fn entry(&self, source: &Pinned) -> Arc<OnceCell<String>> {

@@ -137,7 +137,7 @@ pub async fn follow(
     let shared = surveyor.shared.clone();
     let noting = async {
         if shared.api_only.is_none() {
-            let naming = shared.defaults.keep_naming(&shared.servers);
+            let naming = upgrade::keep_naming(&shared);
             tokio::join!(first_floor::note_at_start(&shared), naming);
         }
     };

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tidemark_kube::Definition;
 use tidemark_net::threads::run_pooled;
 use tokio::time::{sleep, timeout};
@@ -22,10 +23,36 @@ use crate::floor::defaults_in;
 use crate::memory::current_state;
 use crate::{Kind, List, State};
 
+/// A cache that has just started has better things to ask.
+const NAMING_DELAY: Duration = Duration::from_secs(5);
+const NAMING_INTERVAL: Duration = Duration::from_secs(1);
+const NAMING_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kind's readers may be waiting, but their own lists would take longer.
 const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 const LIST_ATTEMPTS: usize = 4;
 const LIST_PAUSE: Duration = Duration::from_millis(250);
+
+/// Asks each ready process for its defaults ahead of need, so that kinds and forwarded reads can choose among them.
+pub async fn keep_naming(shared: &Shared) {
+    let has_recorded_defaults = async |server: &Server| {
+        server.is_ready.load(Relaxed).then_some(())?;
+        let process = Pinned::to(&shared.servers, server).await.ok()?;
+        let name = shared.defaults.of(&process).await.ok()?;
+        Some(defaults_in(&*shared.memory.last_state()?).contains(&name))
+    };
+    let keep_asking = async |server: &Server| {
+        sleep(NAMING_DELAY).await;
+        loop {
+            let found = timeout(NAMING_TIMEOUT, has_recorded_defaults(server)).await;
+            (server.has_recorded_defaults).store(found == Ok(Some(true)), Relaxed);
+            sleep(NAMING_INTERVAL).await;
+        }
+    };
+    let servers = Vec::from_iter(shared.servers.all());
+    if servers.len() > 1 {
+        join_all(Vec::from_iter(servers.into_iter().map(keep_asking))).await;
+    }
+}
 
 /// The servers in the order in which a kind should try them. It stays with the defaults that it `held`
 /// for as long as a ready server has those, and a new kind joins the other caches. So its watches end
