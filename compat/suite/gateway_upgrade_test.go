@@ -95,16 +95,34 @@ func TestGatewayExpiresOnlyTheWatchesThatSelectAVersionWhichNoCacheHasCompared(t
 	behind := z.startCacheBefore(old.HTTP)
 	z.listedAt(sets)
 	early := z.listedAt(configMaps)
+	oldDefaults := z.recordOfDefaults().Defaults[0]
 	upgraded.Argv = z.relabelled(upgraded.Argv)
 	upgraded.Crash()
 	ahead := z.startCacheBefore(upgraded.Launch().Await().HTTP)
 	early = strings.Replace(early, behind.HTTP, ahead.HTTP, 1)
-	old.Crash()
+	// The removal waits for a holder of the test's own, and so comes after all that follows.
+	store, since := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...), z.recordOfDefaults().Since
+	holder := defaultsKey + "-holder-1"
+	sure(store.Put(t.Context(), holder, oldDefaults))
+	z.listedAt(sets)
+	z.listedAt(configMaps)
+	// The old cache notes each kind by itself, once it has met the new defaults in the record.
+	for _, kind := range []string{"v1-configmaps", "v1-statefulsets.apps"} {
+		harness.Eventually(t, func() error {
+			for _, note := range sure(store.Get(t.Context(), defaultsKey+"-v1-forms-"+kind)).Kvs {
+				if strings.Contains(string(note.Value), oldDefaults) {
+					return nil
+				}
+			}
+			return errors.New("there is no note of " + kind)
+		})
+	}
+	behind.Crash()
 	z.write("POST", configMaps, `{"metadata":{"name":"uncompared"}}`)
-	late, ofSets, since := z.listedAt(configMaps), z.listedAt(sets), z.recordOfDefaults().Since
+	late, ofSets := z.listedAt(configMaps), z.listedAt(sets)
 	openEarly, openLate := json.NewDecoder(z.open(early).Body), z.open(late)
 	assert.Equal(t, "ADDED", z.nextEvent(openEarly).Type)
-	behind.Terminate()
+	sure(store.Delete(t.Context(), holder))
 	z.awaitRemoval(since, configMaps, sets)
 
 	// Of two open watches that both hold the new config map, one is known to have got it from the new build.
@@ -123,4 +141,55 @@ func TestGatewayExpiresOnlyTheWatchesThatSelectAVersionWhichNoCacheHasCompared(t
 	// Whether both builds select a stateful set's replaced versions alike is not known.
 	assert.Equal(t, "MODIFIED", z.outcomeOf(sets, z.open(ofSets)))
 	assert.Equal(t, "410", z.outcomeOf(sets, z.open(ofSets+"&labelSelector=at")))
+}
+
+func TestGatewayEndsAnUpgradeOnceTheLastOldCacheHasLostItsKubeAPIServer(t *testing.T) {
+	t.Parallel()
+	z := newZoo(t, harness.Oldest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 2))
+	upgraded, old := z.APIServers[0], z.APIServers[1]
+	z.write("POST", configMaps, `{"metadata":{"name":"s"}}`)
+	behind := z.startCacheBefore(old.HTTP)
+	resume, since := z.listedAt(configMaps), z.recordOfDefaults().Since
+	upgraded.Argv = z.relabelled(upgraded.Argv)
+	upgraded.Crash()
+	ahead := z.startCacheBefore(upgraded.Launch().Await().HTTP)
+	z.listedAt(configMaps)
+	old.Crash()
+	z.awaitRemoval(since, configMaps)
+	assert.Equal(t, "MODIFIED", z.outcomeOf(configMaps, z.open(strings.Replace(resume, behind.HTTP, ahead.HTTP, 1))))
+}
+
+// Nothing would make an informer list again that had got the new build's forms, if the upgrade were taken back.
+func TestGatewayForwardsListsToTheRecordedBuildWhileOneIsReady(t *testing.T) {
+	t.Parallel()
+	z := newZoo(t, harness.Oldest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 2, "--feature-gates=MaxUnavailableStatefulSet=false"))
+	sets, upgraded := z.createStatefulSet(), z.APIServers[1]
+	z.cache = z.StartCaches(1)[0].HTTP
+	z.listedAt(sets)
+	upgraded.Crash()
+	upgraded.Argv = append(upgraded.Argv, "--feature-gates=MaxUnavailableStatefulSet=true")
+	upgraded.Launch().Await()
+	// A read with an origin is always forwarded.
+	showsNewDefault := func(path string) bool {
+		_, body := fetch(t, z.client, "GET", z.cache+path, "", "Origin", "https://example.com")
+		return strings.Contains(body, `"maxUnavailable":1`)
+	}
+	// Gets go to both, so the new one is in use. The cache may have yet to ask either for its defaults.
+	harness.Eventually(t, func() error {
+		var gets, lists int
+		for range 20 {
+			if showsNewDefault(sets + "/s") {
+				gets++
+			}
+			// The two take turns, and this keeps them out of step with the requests.
+			showsNewDefault(sets + "/s")
+			if showsNewDefault(sets) {
+				lists++
+			}
+		}
+		if gets == 0 || lists > 0 {
+			return fmt.Errorf("the new build answered %d gets and %d lists", gets, lists)
+		}
+		return nil
+	})
 }

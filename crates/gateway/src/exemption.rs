@@ -121,9 +121,9 @@ impl FormsNote {
         serde_json::from_slice(value).unwrap_or_default()
     }
 
-    /// Whether there is anything to compare the defaults `name` with.
-    pub fn has_other_than(&self, name: &str) -> bool {
-        self.shown.keys().any(|it| it != name)
+    /// Those of the defaults that can be compared.
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.shown.keys()
     }
 
     /// Whether the defaults `old` have been noted from `since` on, and nobody has compared that note.

@@ -29,7 +29,7 @@ use super::schema::Shape;
 use super::upgrade::{self, Judge};
 use super::wire::{Event, Wire};
 use super::{LongPast, Shared};
-use crate::apiservers::{OtherCaches, Pinned, Query, Server};
+use crate::apiservers::{OtherCaches, Pinned, Query, Reach, Server};
 use crate::floor::{FloorNote, amend, fresh_state};
 use crate::memory::current_state;
 use crate::returned::{WHY_REFUSED, mark, mark_key, was_elsewhere};
@@ -76,7 +76,8 @@ pub struct Supplier {
     pub defined_at: Since,
     /// The defaults that the kind is shown with. They stay held from one run to the next, or two caches
     /// with different defaults would keep removing each other's.
-    pub defaults: Mutex<Option<(String, watch::Receiver<Recording>)>>,
+    /// The hold is given up during an upgrade once no kube-apiserver answers.
+    pub defaults: Mutex<Option<(String, Option<watch::Receiver<Recording>>)>>,
 }
 
 /// A revision of the history that the store had when it was noted.
@@ -321,6 +322,7 @@ impl Run<'_> {
                 continue;
             }
             self.show(Showing::Lost(loss)).await;
+            self.leave_if_stranded();
             if is_unproven || refused_since.is_some_and(|it| it.elapsed() > HOLD_WHILE_REFUSED) {
                 self.has_stopped_holding.store(true, Relaxed);
                 shared.routes.stop_holding(kind);
@@ -499,6 +501,23 @@ impl Run<'_> {
         Err(self.begin_anew())
     }
 
+    /// Lets the other caches end an upgrade without waiting for this one's kube-apiserver to come back. The
+    /// longer they did, the more of their clients would resume from after the last comparable revision.
+    fn leave_if_stranded(&self) {
+        let Supplier {
+            shared,
+            kind,
+            defaults,
+            ..
+        } = self.supplier;
+        if shared.servers.reach() == Reach::Gone
+            && upgrade::is_under_way(shared)
+            && let Some(hold) = defaults.lock().as_mut().and_then(|(_, hold)| hold.take())
+        {
+            upgrade::leave(shared, kind, hold);
+        }
+    }
+
     fn held_defaults(&self) -> Option<String> {
         (self.supplier.defaults.lock().as_ref()).map(|(name, _)| name.clone())
     }
@@ -523,8 +542,11 @@ impl Run<'_> {
         // Under another cluster's prefix, our defaults would come and go, and end that cluster's watches.
         self.is_prefix_right.cancelled().await;
         let local_since = self.served_locally_since().await;
-        let hold = || (name.clone(), shared.memory.hold_defaults(&name));
-        let mut recording = defaults.lock().get_or_insert_with(hold).1.clone();
+        let mut recording = {
+            let mut defaults = defaults.lock();
+            let (held, hold) = defaults.get_or_insert_with(|| (name.clone(), None));
+            (hold.get_or_insert_with(|| shared.memory.hold_defaults(held))).clone()
+        };
         let first = first_floor(shared).await;
         let floor =
             (self.record_floor().await).map_err(|why| Failure::Found(Reason::Unrecorded(why)))?;
@@ -562,7 +584,10 @@ impl Run<'_> {
             if let Recording::Comparing(since, old) = current {
                 judge.prepare(&old, since).await;
             }
-            recording.changed().await.context("the cache has stopped")?;
+            tokio::select! {
+                changed = recording.changed() => changed.context("the cache has stopped")?,
+                never = upgrade::keep_noting(shared, kind, &name) => match never {},
+            }
         }
     }
 

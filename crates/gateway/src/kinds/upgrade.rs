@@ -2,14 +2,16 @@
 //! [exempt](crate::exemption) from the relist at the end of the upgrade.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_kube::Definition;
+use tidemark_net::next_beat;
 use tidemark_net::threads::run_pooled;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Shared;
 use super::defaults::{minor_in, release_in};
@@ -27,6 +29,9 @@ use crate::{Kind, List, State};
 const NAMING_DELAY: Duration = Duration::from_secs(5);
 const NAMING_INTERVAL: Duration = Duration::from_secs(1);
 const NAMING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Between two notes of a kind while several builds run, besides so many times as long as the last one took.
+const NOTE_INTERVAL: Duration = Duration::from_secs(5);
+const NOTE_REST_FACTOR: u32 = 20;
 /// The kind's readers may be waiting, but their own lists would take longer.
 const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 const LIST_ATTEMPTS: usize = 4;
@@ -45,7 +50,7 @@ pub async fn keep_naming(shared: &Shared) {
         loop {
             let found = timeout(NAMING_TIMEOUT, has_recorded_defaults(server)).await;
             (server.has_recorded_defaults).store(found == Ok(Some(true)), Relaxed);
-            sleep(NAMING_INTERVAL).await;
+            sleep_until(next_beat(NAMING_INTERVAL)).await;
         }
     };
     let servers = Vec::from_iter(shared.servers.all());
@@ -87,6 +92,34 @@ pub fn leave(shared: &Shared, kind: &Kind, hold: impl Send + 'static) {
         note_shown_forms(&*memory, &kind, hashing).await;
         drop(hold);
     });
+}
+
+/// Whether the record has the defaults of several builds.
+pub fn is_under_way(shared: &Shared) -> bool {
+    (shared.memory.last_state()).is_some_and(|it| defaults_in(&*it).len() > 1)
+}
+
+/// Notes the kind now and then during an upgrade, in case the last cache with the defaults `name` crashes.
+pub async fn keep_noting(shared: &Shared, kind: &Kind, name: &str) -> Infallible {
+    let (memory, kind) = (&*shared.memory, kind.name());
+    let noted = || {
+        Some(
+            *FormsNote::in_state(&*memory.last_state()?, &kind)
+                .shown
+                .get(name)?,
+        )
+    };
+    let mut last_noted = None;
+    loop {
+        sleep_until(next_beat(NOTE_INTERVAL)).await;
+        // One cache will do, and the first to have written goes on.
+        if is_under_way(shared) && std::mem::replace(&mut last_noted, noted()) == last_noted {
+            let began = Instant::now();
+            note_shown_forms(memory, &kind, memory.shown_forms(&kind)).await;
+            last_noted = noted();
+            sleep(began.elapsed() * NOTE_REST_FACTOR).await;
+        }
+    }
 }
 
 /// Compares old builds with one process of the build that shows a kind now.

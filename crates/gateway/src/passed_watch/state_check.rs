@@ -83,6 +83,7 @@ pub fn state_check(servers: &Arc<ApiServers>, caller: &Credential, request: &Par
                 is_known: false,
                 needs_http1: false,
                 is_repeatable: true,
+                feeds_informer: false,
             };
             let list = request.send(&servers, Body::empty()).await?;
             ensure!(list.response.status().is_success(), "the list fails");

@@ -84,7 +84,10 @@ impl Permit {
         let note = state.get(self.forms_key.as_bytes());
         let note = note.map_or_else(FormsNote::default, |it| FormsNote::decode(&it.value.read()));
         let is_still_recorded = *since < record.since && record.allows(name, record.since);
-        if !is_still_recorded || !note.has_other_than(name) {
+        if !is_still_recorded && note.names().any(|it| it == name) {
+            // The kind may be exempt at the caches that are left.
+            Err(Ending::Interrupted)
+        } else if !is_still_recorded || note.names().all(|it| it == name) {
             Err(Ending::Broken)
         } else if self.allowed_by.is_some() {
             Ok(Passage::Wait)
