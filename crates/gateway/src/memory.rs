@@ -156,6 +156,11 @@ pub trait Memory: Send + Sync + 'static {
     /// Whether the cache has had a state, and has gone without proof for longer than is usual.
     fn has_lost_touch(&self) -> bool;
 
+    /// Whether the cache has fallen so far behind its peers that it asks for fewer clients.
+    fn is_sick(&self) -> bool {
+        false
+    }
+
     /// Waits until the state holds every write that was acknowledged before this call.
     async fn prove_fresh(&self) -> anyhow::Result<()>;
 

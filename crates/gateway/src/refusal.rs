@@ -25,6 +25,8 @@ pub enum Refusal {
     Expired(&'static str),
     /// Nothing was done. On a 429, Kubernetes' clients ask again without listing again.
     RetryLater(String),
+    /// The read has been held, and another cache would serve it sooner. Its connection is closing.
+    TryElsewhere,
     /// The operator's priority level of this name has no seat for the read.
     LevelIsFull(String),
     /// kube-apiserver gave no review in time. A read is then left to it, as the caller.
@@ -69,6 +71,7 @@ impl fmt::Display for Refusal {
             Self::RetryLater(why) | Self::OutcomeUnknown(why) => formatter.write_str(why),
             Self::LevelIsFull(name) => write!(formatter, "the priority level {name} is full"),
             Self::NotReady => formatter.write_str("kube-apiserver is not ready, so it cannot tell whether the request is allowed"),
+            Self::TryElsewhere => formatter.write_str("this cache is late, and another may not be"),
             Self::KindChanged => formatter.write_str("the kind has just changed"),
             Self::AuthoritiesChanged => {
                 formatter.write_str("kube-apiserver's client authorities have just changed")
@@ -99,7 +102,9 @@ impl From<Refusal> for Response<Body> {
             | Refusal::NotReady
             | Refusal::KindChanged => Some(rand::random_range(1..=3)),
             // A leader has only ten seconds in which to find a cache that can renew its lease.
-            Refusal::Unreachable(_) | Refusal::AuthoritiesChanged => Some(1),
+            Refusal::Unreachable(_) | Refusal::AuthoritiesChanged | Refusal::TryElsewhere => {
+                Some(1)
+            }
             _ => None,
         };
         let (code, reason) = match &refusal {
@@ -109,6 +114,7 @@ impl From<Refusal> for Response<Body> {
             | Refusal::NoReview(_)
             | Refusal::NotReady
             | Refusal::AuthoritiesChanged
+            | Refusal::TryElsewhere
             | Refusal::KindChanged => (StatusCode::TOO_MANY_REQUESTS, "TooManyRequests"),
             Refusal::Unauthorized | Refusal::NeedsToken => {
                 (StatusCode::UNAUTHORIZED, "Unauthorized")

@@ -122,7 +122,9 @@ pub fn route(read: &Attributes, finding: Finding) -> Next {
                 // past, so it would have the client list again, which a 429 does not.
                 Refusal::NoReview(_) if is_resume && is_apiserver_starting => Next::Client,
                 Refusal::NoReview(_) => Next::FallBack(Why::NoReview),
-                Refusal::RetryLater(_) | Refusal::KindChanged if is_urgent(read) => {
+                Refusal::RetryLater(_) | Refusal::KindChanged | Refusal::TryElsewhere
+                    if is_urgent(read) =>
+                {
                     Next::FallBack(Why::Late)
                 }
                 // One bad object can end a kind's history again and again, and spares other namespaces.

@@ -232,8 +232,7 @@ impl Memory for GatewayMemory {
     ) -> Result<Response<Body>, String> {
         let shown = self.cache.shown_kinds.get(kind);
         let shown = shown.ok_or("the cache does not follow the kind")?;
-        let is_sick = || self.cache.shedding.sickness().is_some();
-        (give(shown, waits, question, is_sick).await).map_err(|why| format!("{why:#}"))
+        (give(shown, waits, question, || self.is_sick()).await).map_err(|why| format!("{why:#}"))
     }
 
     fn built_in_kinds(&self) -> Vec<Kind> {
@@ -286,6 +285,10 @@ impl Memory for GatewayMemory {
             .mirror
             .is_current_within(super::outages::USUAL_STALENESS)
             && self.excerpt.latest().is_some()
+    }
+
+    fn is_sick(&self) -> bool {
+        (self.cache.shedding.latest()).is_some_and(|it| it.advice.report.weight < 1.0)
     }
 
     fn last_state(&self) -> Option<Box<dyn State>> {

@@ -3,13 +3,14 @@
 use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use axum::body::Body;
 use futures::future::BoxFuture;
 use http::header::{VIA, WARNING};
 use http::request::Parts;
 use http::{Response, StatusCode};
-use tidemark_net::{Account, Peer, Permit, Usage};
+use tidemark_net::{Account, Connection, Peer, Permit, State, Usage};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -39,6 +40,8 @@ use crate::watch_timeout::Authorization;
 
 /// A change of defaults can end a few in a row. One bad object can end every one.
 const MAX_HISTORIES_PER_READ: usize = 4;
+/// A sick cache still gives the answers that it has at hand.
+const SHORTEST_HOLD: Duration = Duration::from_secs(1);
 
 enum Outcome {
     Answered(Response<Body>),
@@ -361,10 +364,12 @@ impl Gateway {
             }
             take_turn().await
         };
+        let connection = &visit.peer.connection;
         let outcome = tokio::select! {
             biased;
             outcome = self.try_histories(visit, caller, read) => outcome,
             Some(turn) = overdue, if may_fall_back => return Ok(Outcome::fall_back(Why::Late, turn)),
+            () = self.send_away(connection), if !self.servers.is_api_only() => Err(Refusal::TryElsewhere),
         };
         let Err(refusal) = &outcome else {
             return outcome;
@@ -380,6 +385,15 @@ impl Gateway {
             Some(turn) => Ok(Outcome::fall_back(why, turn)),
             None => outcome,
         }
+    }
+
+    /// Returns once a held read should go to another cache, having closed its connection to new requests.
+    async fn send_away(&self, connection: &Connection) {
+        sleep(SHORTEST_HOLD).await;
+        while connection.state() < State::Retired && !self.memory.is_sick() {
+            sleep(SHORTEST_HOLD / 4).await;
+        }
+        connection.retire();
     }
 
     /// A streamed list needs etcd too, since it must be fresh, and etcd may be down only for this node.

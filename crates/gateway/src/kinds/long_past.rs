@@ -1,24 +1,26 @@
 //! Spreads the replay of a long past over all kube-apiservers that show the kind alike.
 
+use std::ptr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::BoxStream;
+use futures::future::{self, BoxFuture};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Shared;
 use super::archive::KindArchive;
 use super::location::find_in_store;
-use crate::apiservers::Pinned;
+use crate::apiservers::{Pinned, Server};
+use crate::past::Race;
 use crate::showing::{Replayed, WatchCache};
 
 /// How long another kube-apiserver may take to name its defaults, and to show where it keeps the kind.
-const NAMING_PATIENCE: Duration = Duration::from_secs(1);
-/// Above that of any kube-apiserver, in events a second, so that each gets a watch.
-const UNTRIED_SPEED: f64 = 1e6;
+const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The ways to one kind's long past.
 #[derive(Clone)]
@@ -30,16 +32,23 @@ pub struct LongPast {
 }
 
 impl LongPast {
-    /// All kube-apiservers that show the kind as the one does which is followed.
-    pub fn at_apiservers(&self) -> Arc<dyn WatchCache> {
-        let loads = self.shared.servers.all().map(|_| Load {
-            watches: 0,
-            speed: UNTRIED_SPEED,
-        });
-        Arc::new(ApiServers {
-            past: self.clone(),
-            loads: Arc::new(Mutex::new(loads.collect())),
-        })
+    /// All kube-apiservers that show the kind as the one does which is followed. The changes after a
+    /// revision that `is_urgent` are asked of all at once.
+    pub fn at_apiservers(
+        &self,
+        is_urgent: impl Fn(i64) -> bool + Send + Sync + 'static,
+    ) -> Arc<dyn WatchCache> {
+        let followed = self.archive.source.load_full();
+        let is_other = |(_, server): &(usize, &Server)| {
+            let is_followed = followed
+                .as_ref()
+                .is_some_and(|it| ptr::eq(it.server(), *server));
+            server.is_ready.load(Relaxed) && !is_followed
+        };
+        let others = self.shared.servers.all().enumerate().filter(is_other);
+        let mut servers: Vec<Arc<dyn WatchCache>> = vec![self.archive.clone()];
+        servers.extend(others.map(|(it, _)| Arc::new(OtherServer::new(self.clone(), it)) as _));
+        Arc::new(Race::new(servers, is_urgent))
     }
 
     /// The name of the defaults of the process that is followed.
@@ -75,96 +84,25 @@ impl LongPast {
     }
 }
 
-struct ApiServers {
-    past: LongPast,
-    /// In the order of the servers.
-    loads: Arc<Mutex<Vec<Load>>>,
-}
+/// A server that is not the followed one.
+struct OtherServer(future::Shared<BoxFuture<'static, Option<KindArchive>>>);
 
-struct Load {
-    /// Those of this replay that are open.
-    watches: usize,
-    /// That of its latest watch, in events a second.
-    speed: f64,
-}
-
-impl ApiServers {
-    /// Counts a new watch at the ready server that promises to serve it fastest.
-    fn choose(&self) -> OpenWatch {
-        let mut loads = self.loads.lock();
-        let promises = (self.past.shared.servers.all().zip(&*loads)).map(|(server, load)| {
-            (
-                server.is_ready.load(Relaxed),
-                load.speed as usize / (load.watches + 1),
-            )
-        });
-        let (_, position) = promises.zip(0..).max().expect("there is a server");
-        loads[position].watches += 1;
-        OpenWatch {
-            loads: self.loads.clone(),
-            position,
-            began: Instant::now(),
-            events: Some(0),
-        }
+impl OtherServer {
+    /// It is checked at once and only once, however long that takes and whichever watches give up on it.
+    fn new(past: LongPast, position: usize) -> Self {
+        let checking = async move { timeout(CHECK_TIMEOUT, past.alike(position)).await.ok()? };
+        let checking = AbortOnDropHandle::new(tokio::spawn(checking));
+        Self(checking.map(|it| it.ok()?).boxed().shared())
     }
 }
 
-/// Notes a watch's speed when it is dropped.
-struct OpenWatch {
-    loads: Arc<Mutex<Vec<Load>>>,
-    position: usize,
-    began: Instant,
-    /// `None` after a refusal, which says nothing of the speed.
-    events: Option<usize>,
-}
-
-impl OpenWatch {
-    fn count(&mut self, replayed: &Replayed) {
-        self.events = self
-            .events
-            .filter(|_| !matches!(replayed, Replayed::TooOld))
-            .map(|it| it + 1);
-    }
-}
-
-impl Drop for OpenWatch {
-    fn drop(&mut self) {
-        let load = &mut self.loads.lock()[self.position];
-        load.watches -= 1;
-        if let Some(events) = self.events {
-            load.speed = events as f64 / self.began.elapsed().as_secs_f64();
-        }
-    }
-}
-
-impl WatchCache for ApiServers {
+impl WatchCache for OtherServer {
     fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed> {
-        let (past, mut open) = (self.past.clone(), self.choose());
-        let opening = async move {
-            if let Ok(Some(chosen)) = timeout(NAMING_PATIENCE, past.alike(open.position)).await {
-                let mut watch = chosen
-                    .replay(after, reached)
-                    .inspect(move |it| open.count(it));
-                // It may have restarted lately, and so remember less than the followed one.
-                if let Some(first) = watch
-                    .next()
-                    .await
-                    .filter(|it| !matches!(it, Replayed::TooOld))
-                {
-                    return futures::stream::iter([first]).chain(watch).boxed();
-                }
-            }
-            past.archive.replay(after, reached)
-        };
-        futures::stream::once(opening).flatten().boxed()
+        let alike = self.0.clone().map(stream::iter).flatten_stream();
+        alike.flat_map(move |it| it.replay(after, reached)).boxed()
     }
 
     fn oldest_accepted(&self) -> Option<i64> {
-        self.past.archive.oldest_accepted()
-    }
-
-    fn apiservers(&self) -> usize {
-        let all = self.past.shared.servers.all();
-        all.filter(|it| it.is_ready.load(Relaxed)).count().max(1)
+        self.0.peek()?.as_ref()?.oldest_accepted()
     }
 }

@@ -224,3 +224,68 @@ async fn only_the_servers_own_word_shows_that_it_has_no_more() {
         );
     }
 }
+
+/// A change in every revision, of which it forgets 3,000 a second. It takes so long to open a watch, and
+/// ends each after 10,000 changes.
+struct Full {
+    since: Instant,
+    first: i64,
+    opening: Duration,
+    watches: Mutex<usize>,
+}
+
+impl Full {
+    fn new(first: i64, opening_millis: u64) -> Arc<Self> {
+        Arc::new(Self {
+            since: Instant::now(),
+            first,
+            opening: Duration::from_millis(opening_millis),
+            watches: Mutex::default(),
+        })
+    }
+}
+
+impl WatchCache for Full {
+    fn replay(&self, after: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
+        *self.watches.lock() += 1;
+        let (oldest, opening) = (self.oldest_accepted().unwrap(), self.opening);
+        let opened = async move {
+            tokio::time::sleep(opening).await;
+            match after < oldest + 3 * opening.as_millis() as i64 {
+                true => futures::stream::iter([Replayed::TooOld]).boxed(),
+                false => OneSlowServer(1.into())
+                    .replay(after, None)
+                    .take(10_000)
+                    .boxed(),
+            }
+        };
+        futures::stream::once(opened).flatten().boxed()
+    }
+
+    fn oldest_accepted(&self) -> Option<i64> {
+        Some(self.first + 3 * self.since.elapsed().as_millis() as i64)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn changes_that_are_about_to_be_forgotten_come_from_whichever_server_is_well() {
+    for well in 0..3 {
+        let servers = [0, 1, 2].map(|it| Full::new(9000, if it == well { 50 } else { 4000 }));
+        let race = Race::new(servers.map(|it| it as _).into(), |after| after < 25_000);
+        let replayed = replay(Arc::new(race), 10_000, HEAD, usize::MAX).await;
+        let revisions = replayed.changes.iter().map(|it| it.version.revision);
+        assert!(revisions.eq(10_001..=HEAD), "{well}: {}", replayed.floor);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn healthy_servers_get_one_watch_for_each_stretch_and_a_restarted_one_shortens_no_past() {
+    for (firsts, most_watches) in [([0; 3], 12), ([0, 90_000, 0], 40), ([90_000, 0, 0], 40)] {
+        let servers = firsts.map(|first| Full::new(first, 50));
+        let race = Race::new(servers.clone().map(|it| it as _).into(), |_| false);
+        let replayed = replay(Arc::new(race), 10_000, HEAD, usize::MAX).await;
+        assert_eq!((replayed.floor, replayed.changes.len()), (10_000, 90_000));
+        let watches: usize = servers.iter().map(|it| *it.watches.lock()).sum();
+        assert!(watches <= most_watches, "{watches}");
+    }
+}

@@ -18,7 +18,7 @@ async fn no_past_is_replayed_by_a_kube_apiserver_that_keeps_the_kind_in_another_
 
         world.script.lock().revision_offset = offset;
         let past = world.memory.0.lock().long_past.take().unwrap();
-        let past = past.at_apiservers();
+        let past = past.at_apiservers(|_| false);
         for replay in [(); 2].map(|()| past.replay(7, Some(8))) {
             tokio::spawn(replay.count());
         }

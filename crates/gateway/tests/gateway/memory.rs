@@ -26,6 +26,7 @@ pub const SPLIT_REVISION: i64 = 60;
 #[derive(Clone, Default)]
 pub struct Contents {
     pub is_filling: bool,
+    pub is_sick: bool,
     /// Whether the store does not even tell its revision.
     pub is_cut_off: bool,
     pub was_restored: bool,
@@ -104,6 +105,10 @@ pub fn page(items: &[Value], revision: i64, request: &Parts) -> Value {
 impl Memory for FakeMemory {
     fn has_lost_touch(&self) -> bool {
         false
+    }
+
+    fn is_sick(&self) -> bool {
+        self.0.lock().is_sick
     }
 
     async fn read(

@@ -60,3 +60,18 @@ async fn a_silent_cache_is_waited_for_only_once_by_all_who_ask_it_together() {
     silent.set_nonblocking(true).unwrap();
     assert_eq!(silent.incoming().map_while(Result::ok).count(), 1);
 }
+
+#[tokio::test]
+async fn a_sick_cache_sends_away_a_read_that_it_is_holding() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    until_it_goes_to(&gateway, &ann, PODS, "memory").await;
+    let sickening = async {
+        eventually("it is held", || world.memory.0.lock().has_slow_read).await;
+        world.memory.0.lock().is_sick = true;
+    };
+    let (held, ()) = tokio::join!(get(&gateway, &ann, "/api/v1/pods?slow=1", &[]), sickening);
+    assert_eq!(source(&held), "429");
+    assert_eq!(held.headers()["retry-after"], "1");
+    assert_eq!(ann.connection.state(), tidemark_net::State::Retired);
+}

@@ -44,7 +44,7 @@ pub async fn replay_early(
     }
     let resource = sources.admitter.collection().resource();
     tracing::debug!(resource, %after, %through, "replaying early");
-    let apiservers = sources.long_past.as_ref()?.at_apiservers();
+    let apiservers = sources.all_apiservers();
     let replaying = sources.replay(apiservers, after, through, max_bytes);
     replaying.await.map(Early::Replayed)
 }

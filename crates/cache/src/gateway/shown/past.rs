@@ -30,6 +30,8 @@ use crate::gateway::ages::WATCH_CACHE_EVENTS;
 const RETRY: Duration = Duration::from_millis(250);
 /// kube-apiserver replays about this many events in one watch, before it ends that.
 const CHEAP_REPLAY_EVENTS: i64 = 8000;
+/// A change that is further back may be within five seconds of leaving kube-apiserver's watch cache.
+const URGENT_REVISIONS: i64 = WATCH_CACHE_EVENTS as i64 - 15_000;
 /// So few replaced versions are fetched in one round, as quickly as a note is read.
 const WORTH_A_NOTE: usize = 32;
 /// A kind's share of the store's changes is judged by so many of the latest revisions.
@@ -222,9 +224,9 @@ impl Sources {
                 {
                     return past;
                 }
-                let source = match &self.long_past {
-                    Some(past) if cost > CHEAP_REPLAY_EVENTS => past.at_apiservers(),
-                    _ => self.archive.clone(),
+                let source = match cost > CHEAP_REPLAY_EVENTS {
+                    true => self.all_apiservers(),
+                    false => self.archive.clone(),
                 };
                 let is_busy = self.likely_events(through.0 - wanted.0) > CHEAP_REPLAY_EVENTS;
                 let after = with_margin(wanted, through, is_busy).max(lowest);
@@ -328,6 +330,17 @@ impl Sources {
                 .admitted
                 .extend(covered.map(|it| admitter.recalled(it)));
         }
+    }
+
+    /// The followed kube-apiserver, and those that show the kind alike.
+    pub fn all_apiservers(&self) -> Arc<dyn WatchCache> {
+        let mirror = self.mirror.clone();
+        let is_urgent = move |after| mirror.probed_revision().0 - after > URGENT_REVISIONS;
+        let all = self
+            .long_past
+            .as_ref()
+            .map(|it| it.at_apiservers(is_urgent));
+        all.unwrap_or_else(|| self.archive.clone())
     }
 
     /// The events after `after` by the word of `source`, or the newest of them. `None` if the store does not answer.
