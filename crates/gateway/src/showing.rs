@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio_util::sync::CancellationToken;
 
 /// One version of an object.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -150,6 +151,8 @@ pub trait Archive: WatchCache {
 pub struct Supply {
     /// The news.
     pub showings: mpsc::Receiver<Showing>,
+    /// The cache cancels it to have a list that is being put off.
+    pub list_delay: CancellationToken,
     /// For what the news does not bring.
     pub archive: Arc<dyn Archive>,
     /// For a past with very many changes.

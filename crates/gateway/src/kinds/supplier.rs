@@ -105,6 +105,8 @@ struct Run<'a> {
     showings: mpsc::Sender<Showing>,
     archive: Arc<KindArchive>,
     located: Notify,
+    /// See [`Supply::list_delay`].
+    list_delay: CancellationToken,
     /// The revision of the latest change that a watch has shown, or the greatest number if none has.
     last_watched: AtomicI64,
     /// Cancelled once the prefix has been found to be kube-apiserver's own.
@@ -176,6 +178,7 @@ impl Supplier {
                 showings: sender,
                 archive: archive.clone(),
                 located: Notify::new(),
+                list_delay: CancellationToken::new(),
                 last_watched: i64::MAX.into(),
                 is_prefix_right: CancellationToken::new(),
                 defined_at: Mutex::new(Some(announcer)),
@@ -189,6 +192,7 @@ impl Supplier {
             }
             let supply = Supply {
                 showings,
+                list_delay: run.list_delay.clone(),
                 long_past: LongPast {
                     shared: shared.clone(),
                     archive: archive.clone(),
@@ -426,14 +430,16 @@ impl Run<'_> {
             } else {
                 rand::random_range(LIST_DELAY_SECONDS)
             };
-            if is_large && self.is_list_declined(objects, true).await {
-                shared.routes.wait_for_list(kind, Duration::ZERO).await;
-            } else {
-                let delay = Duration::from_secs_f64(seconds);
-                shared.routes.wait_for_list(kind, delay).await;
-                if !self.is_list_declined(objects, false).await {
-                    self.list(&source).await?;
-                }
+            let is_declined = is_large && self.is_list_declined(objects, true).await;
+            if !is_declined {
+                let waiting = shared
+                    .routes
+                    .wait_for_list(kind, Duration::from_secs_f64(seconds));
+                self.list_delay.run_until_cancelled(waiting).await;
+            }
+            shared.routes.wait_for_list(kind, Duration::ZERO).await;
+            if !is_declined && !self.is_list_declined(objects, false).await {
+                self.list(&source).await?;
             }
             shared.routes.note_objects(kind);
             std::future::pending::<Result<Infallible, Failure>>().await

@@ -194,6 +194,8 @@ impl Drop for OpenWatch {
     fn drop(&mut self) {
         let load = &mut self.race.0.loads.lock()[self.position];
         load.watches -= 1;
+        let (server, events, lasted) = (self.position, self.events, self.began.elapsed());
+        tracing::debug!(server, events, ?lasted, "a replaying watch has ended");
         if let Some(events) = self.events {
             load.speed = events as f64 / self.began.elapsed().as_secs_f64().max(0.001);
         }

@@ -20,6 +20,7 @@ use tidemark_mirror::{Era, Event, Excerpt, Excerpted, Index, Settings};
 use tidemark_net::threads::run_pooled;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, sleep};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::admit::{Admitter, Listed};
@@ -31,7 +32,7 @@ use super::matcher::{
 };
 use super::past::{self, Past, Sources, Tally, Witness};
 use super::peers::{Peers, WORTH_A_CLAIM, Whom, form_name};
-use super::recall::recall;
+use super::recall::{is_list_cheaper, recall};
 use super::second_watch::SecondWatch;
 use super::upgrade::Build;
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
@@ -75,6 +76,10 @@ struct Follower {
     looking_back: Option<BoxFuture<'static, Past>>,
     /// Only for a kind whose form follows from its stored bytes and the name of the defaults.
     comparisons: Option<Comparisons>,
+    /// The latest offer's count of objects, and whether that list was being put off.
+    offered: Option<(u64, bool)>,
+    /// Cancelled once the past has been found to need so many fetches that it waits for the list.
+    list_delay: CancellationToken,
     /// Where the history began.
     start: Revision,
     /// The attempt to do without the list, which answers or drops the offer of that.
@@ -122,6 +127,7 @@ pub async fn follow(
     is_shown_by_watches: bool,
     Supply {
         mut showings,
+        list_delay,
         archive,
         long_past,
         other_caches,
@@ -267,6 +273,8 @@ pub async fn follow(
         admitting: None,
         looking_back: None,
         comparisons,
+        offered: None,
+        list_delay,
         start,
         recalling: None,
         replays_from: forgotten_below,
@@ -455,6 +463,7 @@ impl Follower {
 
     /// Tries to get the kind's state from elsewhere, and then declines the list.
     fn spare_list(&mut self, offer: ListOffer) -> BoxFuture<'static, Option<Listed>> {
+        self.offered = Some((offer.objects, offer.is_put_off));
         let note = (self.comparisons.as_mut().filter(|_| offer.is_put_off)).map(Comparisons::begin);
         let (shown, sources, start) = (self.shown.clone(), self.sources.clone(), self.start);
         // A later list is there to check what the history holds against another kube-apiserver.
@@ -497,6 +506,7 @@ impl Follower {
                 self.named_past.add(&events);
                 self.matcher.name_past(floor, events);
                 self.matcher.take_replayed(shown);
+                self.list_if_cheaper();
                 match exhausted {
                     Some(Witness::Store | Witness::Gap) => {
                         let why = self.shown.mirror.why_too_old(floor - 1);
@@ -524,6 +534,18 @@ impl Follower {
                 self.forgotten_below = self.forgotten_below.max(below);
             }
             Past::Unanswered => {}
+        }
+    }
+
+    /// Most of the versions that kube-apiserver has forgotten are still current, so one list shows them.
+    fn list_if_cheaper(&mut self) {
+        if let Some((objects, is_put_off)) = self.offered
+            && !self.matcher.draft().has_state
+            && is_list_cheaper(objects as usize, self.matcher.unshown_past())
+        {
+            // The note would leave the same versions to be fetched.
+            self.recalling.take_if(|_| is_put_off);
+            self.list_delay.cancel();
         }
     }
 
@@ -580,8 +602,12 @@ impl Follower {
             let wanted = self.shown.wanted_past.lock().take();
             self.looking_back = wanted.and_then(|wanted| self.look_back(wanted));
         }
+        let awaits_list = !self.matcher.draft().has_state
+            && self.loss.is_none()
+            && self.list_delay.is_cancelled();
         while self.fetches.len() < FETCHES_AT_ONCE && self.failed_fetches < FETCHES_AT_ONCE {
-            let wants = [false, true].map(|is_for_past| self.matcher.next_want(is_for_past));
+            let of_past = (!awaits_list).then(|| self.matcher.next_want(true));
+            let wants = [self.matcher.next_want(false), of_past.flatten()];
             if wants == [None, None] {
                 break;
             }

@@ -222,6 +222,12 @@ impl Matcher {
         (self.pending.len(), self.past.len())
     }
 
+    /// How many of the versions that the past wrote have yet to be shown.
+    pub fn unshown_past(&self) -> usize {
+        let written = self.past.iter().filter_map(Event::current);
+        written.filter(|it| !self.has(it)).count()
+    }
+
     /// The revision of the watch's latest event, unless the watch has been silent for a while.
     pub fn last_watched(&self) -> Option<Revision> {
         self.last_watched.map(|(revision, _)| revision)
