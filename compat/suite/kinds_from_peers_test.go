@@ -1,12 +1,14 @@
 package suite
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tidemark/compat/internal/fleet"
 	"tidemark/compat/internal/harness"
@@ -33,4 +35,34 @@ func TestGatewayListsAKindOnceForAllCachesThatCanReachTheOneThatDid(t *testing.T
 	assert.True(t, listsThem(alone))
 	first.Crash()
 	assert.True(t, listsThem(others[1]))
+}
+
+func TestGatewayBesideARunningCacheNeedsNeitherAListNorAReplay(t *testing.T) {
+	t.Parallel()
+	z := newZoo(t, harness.Oldest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 1, "--disable-admission-plugins=ServiceAccount"))
+	z.cache = z.StartCaches(1, "--peers=always", "--window-age=15m")[0].HTTP
+	pods := fleet.Population{Seed: uint64(time.Now().UnixNano()), Pods: 200, Nodes: 30}
+	writer := z.loadedWriter(sometimesDefaulted{movingPods{pods}}, pods.Seed)
+	widgets := z.defineWidgets("")
+	z.write("POST", widgets, `{"apiVersion":"example.com/v1","kind":"Widget","metadata":{"name":"w"},"spec":{}}`)
+	paths := []string{"/api/v1/pods", "/api/v1/services", widgets}
+	z.expectFromMemory(paths...)
+	after := writer.Ledger.Newest()
+	z.writeMore(writer, 500)
+	z.mark("last")
+	expected := eventsUntil(t, z.podClient(z.URL()), after, "last")
+	store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
+	harness.Eventually(t, func() error {
+		if offers, err := store.Get(t.Context(), "tidemark_peers_", clientv3.WithPrefix()); err != nil || offers.Count == 0 {
+			return fmt.Errorf("the first cache has made no offer: %w", err)
+		}
+		return nil
+	})
+
+	second := z.StartCaches(1, "--peers=always", "--log-level=info,tidemark_cache::gateway=debug")[0]
+	z.cache = second.HTTP
+	requireSameEvents(t, expected, eventsUntil(t, z.podClient(z.cache), after, "last"))
+	z.expectFromMemory(paths...)
+	assert.NotContains(t, second.Log(), "listed a kind")
+	assert.NotContains(t, second.Log(), `looked back resource="pods"`)
 }

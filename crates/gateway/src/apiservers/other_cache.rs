@@ -11,7 +11,6 @@ use http::{HeaderMap, Response};
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
-use tokio::net::{UdpSocket, lookup_host};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 
@@ -79,25 +78,8 @@ impl OtherCaches {
 
     /// The address at which other caches probably reach this machine: that in the control plane's network.
     pub async fn own_address(&self) -> Option<IpAddr> {
-        let towards = async |authority: &str| {
-            let server = lookup_host(authority).await.ok()?.next()?;
-            let any = if server.is_ipv4() {
-                "0.0.0.0:0"
-            } else {
-                "[::]:0"
-            };
-            let socket = UdpSocket::bind(any).await.ok()?;
-            // This sends nothing. It only has the kernel choose a route.
-            socket.connect(server).await.ok()?;
-            Some(socket.local_addr().ok()?.ip())
-        };
-        let mut found = None;
-        for server in self.servers.all() {
-            if found.is_none_or(|it: IpAddr| it.is_loopback()) {
-                found = towards(server.authority.as_str()).await.or(found);
-            }
-        }
-        found
+        let urls = Vec::from_iter(self.servers.all().map(|it| it.url.clone()));
+        tidemark_net::address_towards(&urls).await
     }
 
     /// Sends the cache at `address` a request for the kind. Both it and its body fail if that cache freezes.

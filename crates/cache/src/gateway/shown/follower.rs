@@ -163,7 +163,7 @@ pub async fn follow(
         note: None,
         failed_gaps: Arc::default(),
     };
-    let peers = (settings.peers != tidemark_mirror::Peers::Never).then(|| Peers {
+    let peers = (!mirror.has_peers_off()).then(|| Peers {
         mirror: mirror.clone(),
         caches: other_caches,
         admitter: admitter.clone(),
@@ -503,6 +503,7 @@ impl Follower {
                     (floor, exhausted) = (self.matcher.lowest(), None);
                     events.retain(|event| event.revision > floor);
                 }
+                tracing::debug!(resource = self.sources.admitter.collection().resource(), %floor, "taking in a past");
                 self.named_past.add(&events);
                 self.matcher.name_past(floor, events);
                 self.matcher.take_replayed(shown);

@@ -60,7 +60,7 @@ impl Peers {
             let stored = read(&self.mirror, key).await?;
             let is_recent = Revision(stored.mod_revision) > stale_through;
             if let Ok(claim) = serde_json::from_slice::<Claim>(&stored.value)
-                && (is_recent || self.running().contains(&claim.address))
+                && (is_recent || self.mirror.running_peers().await.contains(&claim.address))
                 && claim.form == own.form
                 && !failed.contains(&claim.address)
             {

@@ -96,6 +96,14 @@ pub async fn give(
     })
     .await?;
 
+    let resource = shown.catalog.collections()[0].resource();
+    tracing::debug!(
+        resource,
+        ?part,
+        revision,
+        changes = changes.len(),
+        "giving to another cache"
+    );
     let summary = Summary {
         provenance: giving.provenance(),
         revision,

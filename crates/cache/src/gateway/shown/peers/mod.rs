@@ -101,11 +101,7 @@ struct Taken {
 impl Peers {
     /// Once the store's history has been replaced, a revision may mean something else to a peer's past.
     fn may_take(&self) -> bool {
-        self.mirror.era() == Era::FIRST
-    }
-
-    fn running(&self) -> Vec<SocketAddr> {
-        Vec::new()
+        !self.mirror.has_peers_off() && self.mirror.era() == Era::FIRST
     }
 
     /// Some of the newest events after `margin` and up to `through`. Only those after `wanted` are waited for.
@@ -172,7 +168,7 @@ impl Peers {
     }
 
     async fn ask_running(&self, part: Part) -> Option<Taken> {
-        let running = self.running();
+        let running = self.mirror.running_peers().await;
         let asked = Vec::from_iter(running.sample(&mut rand::rng(), ASKED_AT_ONCE).copied());
         (self.may_take() && !asked.is_empty()).then_some(())?;
         let taking = self.mirror.begin_taking().await.ok()?;
