@@ -77,6 +77,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [past-from-kube-apiserver](past-from-kube-apiserver.md) | Replaying a long past from kube-apiserver, and why the joined past is exact |
 | [one-replay](one-replay.md) | What a replay really costs kube-apiserver, and making it once for all caches |
 | [a-kind-that-lags](a-kind-that-lags.md) | Why a cache stalled after it left a busy kube-apiserver, and when a late kind makes a cache sick |
+| [kinds-from-peers](kinds-from-peers.md) | Taking a kind's objects and past from another cache, and getting the past sooner |
 | [comparisons-in-the-store](comparisons-in-the-store.md) | Starting a large kind with no list |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, phase by phase, beside the limit |
 | [kubernetes-at-full-size](kubernetes-at-full-size.md) | 8,000 and 20,000 stock nodes between machines, and the copy of etcd |

@@ -1,14 +1,13 @@
 package suite
 
 import (
-	"fmt"
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tidemark/compat/internal/fleet"
 	"tidemark/compat/internal/harness"
@@ -44,25 +43,33 @@ func TestGatewayBesideARunningCacheNeedsNeitherAListNorAReplay(t *testing.T) {
 	pods := fleet.Population{Seed: uint64(time.Now().UnixNano()), Pods: 200, Nodes: 30}
 	writer := z.loadedWriter(sometimesDefaulted{movingPods{pods}}, pods.Seed)
 	widgets := z.defineWidgets("")
-	z.write("POST", widgets, `{"apiVersion":"example.com/v1","kind":"Widget","metadata":{"name":"w"},"spec":{}}`)
+	z.write("POST", widgets, widget("w"))
 	paths := []string{"/api/v1/pods", "/api/v1/services", widgets}
 	z.expectFromMemory(paths...)
+	// A resume needs the events of its own revision too, so that must be one which the first cache has followed.
+	z.writeMore(writer, 100)
 	after := writer.Ledger.Newest()
 	z.writeMore(writer, 500)
 	z.mark("last")
 	expected := eventsUntil(t, z.podClient(z.URL()), after, "last")
-	store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
+
+	// It knows of the first cache only if that has made its offer, and answers before so small a store is copied.
+	second := z.NewCaches(1, "--peers=always", "--log-level=info,tidemark_cache::gateway=debug")[0]
 	harness.Eventually(t, func() error {
-		if offers, err := store.Get(t.Context(), "tidemark_peers_", clientv3.WithPrefix()); err != nil || offers.Count == 0 {
-			return fmt.Errorf("the first cache has made no offer: %w", err)
+		second.Launch().Await()
+		z.awaitOK(second.HTTP + inDefault + "services")
+		_, metrics := fetch(t, z.client, "GET", second.HTTP+"/metrics", "")
+		if strings.Contains(metrics, "tidemark_cache_keys_from_peers_total 0\n") {
+			second.Crash()
+			return errors.New("it has copied etcd")
 		}
 		return nil
 	})
-
-	second := z.StartCaches(1, "--peers=always", "--log-level=info,tidemark_cache::gateway=debug")[0]
 	z.cache = second.HTTP
 	requireSameEvents(t, expected, eventsUntil(t, z.podClient(z.cache), after, "last"))
 	z.expectFromMemory(paths...)
-	assert.NotContains(t, second.Log(), "listed a kind")
-	assert.NotContains(t, second.Log(), `looked back resource="pods"`)
+	log := second.Log()
+	log = log[strings.LastIndex(log, "serving the Kubernetes API"):]
+	assert.NotContains(t, log, "listed a kind")
+	assert.NotContains(t, log, `looked back resource="pods"`)
 }

@@ -5,7 +5,7 @@
 //! a head start, unless the changes are about to be forgotten. See journal/one-replay.md.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -18,9 +18,9 @@ use crate::showing::{Replayed, WatchCache};
 /// The first watch to bring so many events wins. A healthy one takes some 40 ms over them.
 const WINNING_EVENTS: usize = 512;
 const HEAD_START: Duration = Duration::from_millis(1500);
-/// How long the others may still win once a watch has broken off early, or has only just been too late.
+/// How long the others may still win once a watch has broken off early, or an urgent one has just been too late.
 const SHORT_GRACE: Duration = Duration::from_millis(100);
-/// The same once the followed server has turned out to remember far too little.
+/// The same after any other refusal by the followed server.
 const LONG_GRACE: Duration = Duration::from_secs(1);
 /// A server whose memory ends further from the start of a watch may have restarted lately.
 const NEAR_MISS_REVISIONS: i64 = 8192;
@@ -88,7 +88,14 @@ impl Race {
         })
     }
 
-    async fn try_out(&self, mut open: OpenWatch, after: i64, reached: Option<i64>) -> Trial {
+    /// It counts itself among the `accepted` from its first event until it returns.
+    async fn try_out(
+        &self,
+        mut open: OpenWatch,
+        after: i64,
+        reached: Option<i64>,
+        accepted: &AtomicUsize,
+    ) -> Trial {
         let (position, mut first) = (open.position, Vec::new());
         let watch = self.0.servers[position].replay(after, reached);
         let mut rest = Some(watch.inspect(move |it| open.count(it)).boxed());
@@ -99,11 +106,13 @@ impl Race {
                 Some(Replayed::Through(_)) => true,
                 Some(Replayed::TooOld) | None => rest.take().is_some(),
             };
+            accepted.fetch_add(usize::from(first.is_empty()), Relaxed);
             first.extend(next);
             if is_enough {
                 break;
             }
         }
+        accepted.fetch_sub(1, Relaxed);
         Trial {
             position,
             first,
@@ -118,17 +127,25 @@ impl Race {
         after: i64,
         reached: Option<i64>,
     ) -> BoxStream<'static, Replayed> {
+        let accepted = AtomicUsize::new(0);
         let mut trials = FuturesUnordered::new();
         // What to give if nobody wins: the longest beginning, or else the mildest refusal.
         let (mut longest, mut refusals, mut give_up_at) = (Vec::new(), Vec::new(), None);
         loop {
-            trials.extend(next.map(|open| self.try_out(open, after, reached)));
+            trials.extend(next.map(|open| self.try_out(open, after, reached, &accepted)));
             let now = Instant::now();
-            let head_start = HEAD_START * u32::from(!(self.0.is_urgent)(after));
+            let is_urgent = (self.0.is_urgent)(after);
+            let head_start = HEAD_START * u32::from(!is_urgent);
+            let has_events = !longest.is_empty();
+            let giving_up = async {
+                sleep_until(give_up_at?).await;
+                // A refusal costs all that has been read so far, so any events are better.
+                (has_events || accepted.load(Relaxed) == 0).then_some(())
+            };
             let ended = tokio::select! {
                 biased;
                 ended = trials.next() => ended,
-                () = sleep_until(give_up_at.unwrap_or(now)), if give_up_at.is_some() => None,
+                Some(()) = giving_up => None,
                 () = sleep_until(now + head_start), if !untried.is_empty() => {
                     next = self.choose(&mut untried);
                     continue;
@@ -147,7 +164,8 @@ impl Race {
                 return stream::iter(first).chain(rest).boxed();
             } else if let [Replayed::TooOld] = first[..] {
                 let oldest = self.0.servers[position].oldest_accepted().unwrap_or(0);
-                grace = match (after..after + NEAR_MISS_REVISIONS).contains(&oldest) {
+                let is_near = (after..after + NEAR_MISS_REVISIONS).contains(&oldest);
+                grace = match is_urgent && is_near {
                     true => Some(SHORT_GRACE),
                     false => (position == 0).then_some(LONG_GRACE),
                 };
