@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::tree::CopiedPath;
 use crate::{Iter, KeyRange, Record, Revision, Tree};
@@ -58,6 +59,25 @@ impl<N> Snapshot<N> {
             revision,
             records,
             bytes,
+            finger: None,
+        }
+    }
+
+    /// The same on all cores.
+    pub fn from_sorted_slice(revision: Revision, records: &[&Arc<Record<N>>]) -> Self
+    where
+        N: Send + Sync,
+    {
+        let bytes = AtomicUsize::new(0);
+        let records = Tree::from_parts(records.len(), |positions| {
+            let part = records[positions].iter().copied();
+            bytes.fetch_add(part.clone().map(|it| it.bytes()).sum(), Relaxed);
+            part.cloned()
+        });
+        Self {
+            revision,
+            records,
+            bytes: bytes.into_inner(),
             finger: None,
         }
     }

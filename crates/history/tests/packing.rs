@@ -2,7 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tidemark_history::{Packed, Value, ValueRef};
+use tidemark_history::{Packed, Record, Value, ValueRef};
 
 /// Stretches of shared text, hexadecimal digits, repeats and noise, of lengths around every limit.
 fn text() -> impl Strategy<Value = Vec<u8>> {
@@ -67,4 +67,10 @@ fn a_clone_shares_the_code() {
             .unwrap()
     };
     assert_eq!(address(&value.clone()), address(&value));
+}
+
+/// With its two counts it fills a size class of the allocator.
+#[test]
+fn a_record_stays_small() {
+    assert_eq!(size_of::<Record>(), 96);
 }

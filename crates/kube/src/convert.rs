@@ -9,6 +9,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock, Weak};
 
+use once_cell::race::OnceBox;
 use parking_lot::Mutex;
 use tidemark_history::{Revision, Value, ValueRef};
 
@@ -24,9 +25,10 @@ const MAX_RECENT_BYTES: usize = 128 << 20;
 /// A twin is kept for good once it has been made for this many answers.
 const ANSWERS_TO_KEEP: u8 = 3;
 
-/// One object's twins: that of its metadata alone, and that of all of it.
+/// One object's twins: that of its metadata alone, and that of all of it. Every object has this, and
+/// a `OnceLock` would be twice as large.
 #[derive(Debug, Default)]
-pub(crate) struct Conversions(OnceLock<Arc<[Slot; 2]>>);
+pub(crate) struct Conversions(OnceBox<Arc<[Slot; 2]>>);
 
 #[derive(Debug, Default)]
 struct Slot {
@@ -121,7 +123,7 @@ impl Object {
         let Layout::Protobuf(layout) = &self.layout else {
             return false;
         };
-        let slot = &self.conversions.0.get_or_init(Arc::default)[usize::from(is_whole)];
+        let slot = &self.conversions.0.get_or_init(Box::default)[usize::from(is_whole)];
         let mut recent = slot.recent.lock();
         if !recent.is_proven {
             let message = collection.message_of(is_whole);
@@ -144,7 +146,7 @@ impl Object {
     ) -> Result<T, &str> {
         let target = &collection.converter.0[encoding as usize];
         let (slots, position) = (
-            self.conversions.0.get_or_init(Arc::default),
+            self.conversions.0.get_or_init(Box::default),
             usize::from(is_whole),
         );
         let slot = &slots[position];

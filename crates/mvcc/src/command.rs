@@ -235,7 +235,7 @@ impl Command {
         }
     }
 
-    /// Reads a command. The plain values that it puts are copied, as a kept slice would pin the buffer.
+    /// Reads a command.
     pub fn decode(bytes: Bytes) -> io::Result<Self> {
         let unknown = || {
             let start = &bytes[..bytes.len().min(2)];
@@ -249,8 +249,7 @@ impl Command {
         let message = bytes.slice(2..);
         Ok(match kind {
             TXN => {
-                let mut request = Message::decode(message.clone())?;
-                copy_values(&mut request);
+                let request = Message::decode(message.clone())?;
                 match message.first() {
                     Some(&VOUCHED_TAG) => Self::VouchedTxn(Message::decode(message)?, request),
                     _ => Self::Txn(request),
@@ -302,16 +301,6 @@ fn is_narrow(txn: &TxnRequest, may_nest: bool) -> bool {
             Some(Request::RequestTxn(nested)) => may_nest && is_narrow(nested, false),
             None => false,
         })
-}
-
-fn copy_values(request: &mut TxnRequest) {
-    for operation in request.success.iter_mut().chain(&mut request.failure) {
-        match &mut operation.request {
-            Some(Request::RequestPut(put)) => put.value = Bytes::copy_from_slice(&put.value),
-            Some(Request::RequestTxn(nested)) => copy_values(nested),
-            _ => {}
-        }
-    }
 }
 
 fn frame(kind: u8, message: &impl Message) -> Bytes {

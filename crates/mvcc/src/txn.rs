@@ -100,7 +100,7 @@ impl Machine {
                 }
                 let value = match form {
                     ValueForm::Plain => {
-                        let value = Value::from(put.value.clone());
+                        let value = Value::from(&put.value[..]);
                         value.pack();
                         value
                     }

@@ -3,6 +3,7 @@
 //! An ordinary persistent map offers neither ranks (etcd's `count`, even splits of a refill) nor
 //! bulk loading (a refill arrives sorted), and both sit on the main path.
 
+mod bulk;
 mod copied_path;
 mod excerpt;
 mod fingerprint;
@@ -370,27 +371,6 @@ fn rebalance<T: Clone>(children: &mut Vec<Child<T>>, mut index: usize) -> bool {
         children.insert(index + 1, right);
     }
     is_too_narrow || is_too_wide
-}
-
-impl<T: Clone> FromIterator<T> for Tree<T> {
-    fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
-        fn pack<T: Clone, E>(
-            mut entries: impl Iterator<Item = E>,
-            node: fn(Vec<E>) -> Node<T>,
-        ) -> Vec<Child<T>> {
-            std::iter::from_fn(|| {
-                let mut group = Vec::with_capacity(LOADED_WIDTH);
-                group.extend(entries.by_ref().take(LOADED_WIDTH));
-                (!group.is_empty()).then(|| Child::new(node(group)))
-            })
-            .collect()
-        }
-        let mut level = pack(items.into_iter().fuse(), Node::Leaf);
-        while level.len() > 1 {
-            level = pack(level.into_iter(), Node::branch);
-        }
-        Self { root: level.pop() }
-    }
 }
 
 /// Walks part of a [`Tree`]; cheap forwards, O(log n) an item backwards.

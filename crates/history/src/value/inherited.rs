@@ -10,9 +10,11 @@ use std::sync::Arc;
 use super::{Form, MAX_PACKED_BYTES, Value};
 use crate::{Base, KnownBases};
 
+#[derive(Clone)]
 pub(super) struct Inherited {
     pub base: Base,
     pub code: Box<[u8]>,
+    pub outline: Box<[u8]>,
     /// What the value would take by itself, without its outline.
     pub own_length: usize,
 }
@@ -25,9 +27,10 @@ impl Value {
             let held = Inherited {
                 base: base.clone(),
                 code: code.into(),
+                outline: outline.into(),
                 own_length,
             };
-            Form::Inherited(Arc::new(held), outline.into())
+            Form::Inherited(Arc::new(held))
         };
         let own = Self::new(length, inherited(0).packed_anew(length, KnownBases::ALL));
         match own.held_len() - outline.len() {

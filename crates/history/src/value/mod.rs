@@ -25,27 +25,35 @@ const MAX_PACKED_BYTES: usize = 256 << 10;
 const MIN_PACKED_WITHOUT_BASE: usize = 1 << 10;
 
 /// The bytes of one version of a key. Their form may change, but never what is read.
+///
+/// Every record holds one, and a test watches that this stays small.
 pub struct Value {
     length: usize,
     /// Nobody ever waits to write, so a reader waits at most for one assignment.
     form: RwLock<Form>,
-    replaced: Option<Arc<[u8]>>,
+    #[expect(
+        clippy::redundant_allocation,
+        reason = "nearly always absent, so only its inline size counts"
+    )]
+    replaced: Option<Box<Arc<[u8]>>>,
 }
 
 #[derive(Clone)]
 enum Form {
+    /// It needs no allocation, and no count that all tombstones would share.
+    Empty,
     /// Nobody has tried to pack it. The bytes beyond the value's length are its outline.
-    Fresh(Bytes),
+    Fresh(Arc<[u8]>),
     /// The same, but packing it did not pay.
-    Plain(Bytes),
+    Plain(Arc<[u8]>),
     /// `bytes` are the outline, and then a code that unpacks to exactly the value's length. They
     /// are shared, because a put that keeps its key's value is admitted as if that cost nothing.
     Packed {
         bytes: Arc<[u8]>,
         outline_length: u32,
     },
-    /// A code of 0.6.0, and the outline.
-    Inherited(Arc<Inherited>, Box<[u8]>),
+    /// A code of 0.6.0.
+    Inherited(Arc<Inherited>),
 }
 
 /// A packed value, borrowed from where it is held or from a block.
@@ -150,21 +158,22 @@ impl Value {
     /// if there was none, and `None` if it is not known. It only tells a cache whom the damage
     /// concerns, so it counts in no comparison or digest.
     pub fn replaced(&self) -> Option<&Arc<[u8]>> {
-        self.replaced.as_ref()
+        self.replaced.as_deref()
     }
 
     /// Sets [`Value::replaced`].
     #[must_use]
     pub fn replacing(self, replaced: Option<Arc<[u8]>>) -> Self {
+        let replaced = replaced.map(Box::new);
         Self { replaced, ..self }
     }
 
     /// The length of what is held of it now, with its outline.
     pub fn held_len(&self) -> usize {
         match &*self.form.read() {
-            Form::Fresh(bytes) | Form::Plain(bytes) => bytes.len(),
-            Form::Packed { bytes, .. } => bytes.len(),
-            Form::Inherited(held, outline) => held.own_length + outline.len(),
+            Form::Empty => 0,
+            Form::Fresh(bytes) | Form::Plain(bytes) | Form::Packed { bytes, .. } => bytes.len(),
+            Form::Inherited(held) => held.own_length + held.outline.len(),
         }
     }
 
@@ -183,8 +192,16 @@ impl Value {
 
     /// Its bytes, shared unless they have to be unpacked.
     pub fn to_bytes(&self) -> Bytes {
-        let plain = self.form.read().plain().map(|it| it.slice(..self.length));
-        plain.unwrap_or_else(|| Bytes::copy_from_slice(&self.read()))
+        match &*self.form.read() {
+            Form::Fresh(held) | Form::Plain(held) => {
+                Bytes::from_owner(held.clone()).slice(..self.length)
+            }
+            form => {
+                let mut bytes = Vec::new();
+                form.append_to(self.length, &mut bytes);
+                bytes.into()
+            }
+        }
     }
 
     /// Whether [`Value::pack`] has yet to try it. So it is with a code of 0.7.0, which has no base.
@@ -220,8 +237,9 @@ impl Value {
 }
 
 impl Form {
-    fn plain(&self) -> Option<&Bytes> {
+    fn plain(&self) -> Option<&[u8]> {
         match self {
+            Self::Empty => Some(&[]),
             Self::Fresh(bytes) | Self::Plain(bytes) => Some(bytes),
             Self::Packed { .. } | Self::Inherited(..) => None,
         }
@@ -244,7 +262,7 @@ impl Form {
     }
 
     fn append_to(&self, length: usize, out: &mut Vec<u8>) {
-        if let Self::Inherited(held, _) = self {
+        if let Self::Inherited(held) = self {
             return held.base.unpack(&held.code, length, out);
         }
         match self.packed(length) {
@@ -254,8 +272,8 @@ impl Form {
     }
 
     fn outline(&self, length: usize) -> &[u8] {
-        if let Self::Inherited(_, outline) = self {
-            return outline;
+        if let Self::Inherited(held) = self {
+            return &held.outline;
         }
         match self.packed(length) {
             Some(packed) => packed.outline,
@@ -264,14 +282,17 @@ impl Form {
     }
 
     fn with_outline(&self, length: usize, outline: &[u8]) -> Self {
-        let joined = |bytes: &Bytes| match outline {
-            [] => bytes.slice(..length),
-            _ => [&bytes[..length], outline].concat().into(),
-        };
+        if self.outline(length) == outline {
+            return self.clone();
+        }
         match (self, self.packed(length)) {
-            (Self::Fresh(bytes), _) => Self::Fresh(joined(bytes)),
-            (Self::Plain(bytes), _) => Self::Plain(joined(bytes)),
-            (Self::Inherited(held, _), _) => Self::Inherited(held.clone(), outline.into()),
+            (Self::Empty, _) => Self::Empty,
+            (Self::Fresh(bytes), _) => Self::Fresh(joined(&bytes[..length], outline)),
+            (Self::Plain(bytes), _) => Self::Plain(joined(&bytes[..length], outline)),
+            (Self::Inherited(held), _) => Self::Inherited(Arc::new(Inherited {
+                outline: outline.into(),
+                ..Inherited::clone(held)
+            })),
             (_, packed) => {
                 let packed = packed.expect("it is packed");
                 Self::of_code(packed.code, outline)
@@ -294,25 +315,35 @@ impl Form {
 
     fn packed_anew(&self, length: usize, known: KnownBases) -> Self {
         let outline = self.outline(length);
-        let held = self.plain().cloned().unwrap_or_else(|| {
-            let mut bytes = Vec::new();
-            self.append_to(length, &mut bytes);
-            bytes.extend_from_slice(outline);
-            bytes.into()
+        let mut unpacked = Vec::new();
+        let value = self.plain().unwrap_or_else(|| {
+            self.append_to(length, &mut unpacked);
+            &unpacked
         });
-        match code_of(&held[..length], known) {
+        let held = || match self {
+            Self::Fresh(held) => held.clone(),
+            _ => joined(&value[..length], outline),
+        };
+        match code_of(&value[..length], known) {
             Some(code) => Self::of_code(&code, outline),
-            None if known == KnownBases::ALL => Self::Plain(held),
+            None if known == KnownBases::ALL => Self::Plain(held()),
             // Whoever has more bases may yet pack it.
-            None => Self::Fresh(held),
+            None => Self::Fresh(held()),
         }
     }
 
     fn of_code(code: &[u8], outline: &[u8]) -> Self {
         Self::Packed {
-            bytes: [outline, code].concat().into(),
+            bytes: joined(outline, code),
             outline_length: outline.len() as u32,
         }
+    }
+}
+
+fn joined(first: &[u8], second: &[u8]) -> Arc<[u8]> {
+    match (first, second) {
+        (only, []) | ([], only) => only.into(),
+        _ => [first, second].concat().into(),
     }
 }
 
@@ -335,7 +366,7 @@ impl<'a> ValueRef<'a> {
     pub fn replaced(self) -> Option<&'a [u8]> {
         match self {
             Self::Slice(_) | Self::Packed(_) => None,
-            Self::Value(value) => value.replaced.as_deref(),
+            Self::Value(value) => value.replaced().map(|it| &**it),
         }
     }
 
@@ -403,20 +434,23 @@ impl<'a> ValueRef<'a> {
             Self::Slice(bytes) => bytes.into(),
             Self::Packed(it) => Value::new(it.length, Form::of_code(it.code, &[])),
             Self::Value(it) => Value::new(it.length, it.form.read().with_outline(it.length, &[]))
-                .replacing(it.replaced.clone()),
+                .replacing(it.replaced().cloned()),
         }
     }
 }
 
 impl From<Bytes> for Value {
     fn from(bytes: Bytes) -> Self {
-        Self::new(bytes.len(), Form::Fresh(bytes))
+        bytes[..].into()
     }
 }
 
 impl From<&[u8]> for Value {
     fn from(bytes: &[u8]) -> Self {
-        Bytes::copy_from_slice(bytes).into()
+        match bytes {
+            [] => Self::new(0, Form::Empty),
+            _ => Self::new(bytes.len(), Form::Fresh(bytes.into())),
+        }
     }
 }
 

@@ -8,9 +8,9 @@
 //! An empty value has no bytes at all. The id is that of the empty base, except in what 0.6.0 packed. A
 //! fixed base is named by the code itself.
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut};
 
-use super::{Form, Packed, Value, code_of};
+use super::{Form, Packed, Value, code_of, joined};
 use crate::{Base, BaseId, KnownBases};
 
 /// The kinds, which are those of [`Form`].
@@ -43,7 +43,7 @@ pub fn write(value: &Value, known: KnownBases, out: &mut Vec<u8>) {
     let (form, length) = (value.form.read(), value.length);
     let form = form.for_reader(length, known);
     let kind = match *form {
-        Form::Fresh(_) => FRESH,
+        Form::Empty | Form::Fresh(_) => FRESH,
         Form::Plain(_) => PLAIN,
         Form::Packed { .. } | Form::Inherited(..) => PACKED,
     };
@@ -56,8 +56,8 @@ pub fn write(value: &Value, known: KnownBases, out: &mut Vec<u8>) {
 
 /// The same for a member's own history, which keeps the codes of 0.6.0. Returns the base that it has named.
 pub fn write_inherited(value: &Value, known: KnownBases, out: &mut Vec<u8>) -> Option<Base> {
-    if let Form::Inherited(held, outline) = &*value.form.read() {
-        begin(out, PACKED, outline);
+    if let Form::Inherited(held) = &*value.form.read() {
+        begin(out, PACKED, &held.outline);
         put_code(out, &held.base, &held.code);
         return Some(held.base.clone());
     }
@@ -76,14 +76,13 @@ pub fn read_inherited<'a>(
     find: impl FnOnce(BaseId) -> Option<&'a Base>,
 ) -> Option<Value> {
     let Some(&kind) = bytes.split_off_first() else {
-        return Some(Bytes::new().into());
+        return Some(Value::from(bytes));
     };
     let outline_length = bytes.try_get_u32_le().ok()? as usize;
     let outline = bytes.split_off(..outline_length)?;
-    let joined = || Bytes::from([bytes, outline].concat());
     match kind {
-        FRESH => Some(Value::new(bytes.len(), Form::Fresh(joined()))),
-        PLAIN => Some(Value::new(bytes.len(), Form::Plain(joined()))),
+        FRESH => Some(Value::new(bytes.len(), Form::Fresh(joined(bytes, outline)))),
+        PLAIN => Some(Value::new(bytes.len(), Form::Plain(joined(bytes, outline)))),
         PACKED => match bytes.try_get_u64_le().ok()? {
             id if id == Base::empty().id() => {
                 let length = Packed::checked(bytes, outline)?.length;

@@ -83,8 +83,9 @@ pub(crate) fn read(
         .map(|record| &**record);
     let live = Vec::from_iter(live);
     live.par_iter().for_each(|record| record.value.leave_base());
+    let leased: Vec<_> = live.into_par_iter().filter(|it| it.lease != 0).collect();
     Ok(Restored {
-        leases: Leases::restore(leases, header.last_lease_stamp, live.into_iter())
+        leases: Leases::restore(leases, header.last_lease_stamp, leased.into_iter())
             .ok_or_else(|| damaged("has a key on a lease that it lacks"))?,
         bases,
         compacted: Revision(header.compacted),

@@ -3,11 +3,10 @@
 //! Replaying costs a tree search and a copied path for each event, on one core. Here every key
 //! gets a slot in a flat array, the events are run over plain numbers, and trees are bulk-loaded.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tidemark_history::{History, HistoryId, Record, Revision, Snapshot};
+use tidemark_history::{Event, History, HistoryId, Record, Revision, Snapshot};
 
 /// Each checkpoint here is a whole tree, so there are few. Until these events are trimmed, a read
 /// of the past may undo as many as lie between two.
@@ -48,20 +47,22 @@ pub(super) fn history(
     }
     states.push((head, latest));
 
-    let live = |&version: &Version| {
-        versions
-            .get(version as usize)
-            .filter(|record| !record.is_tombstone())
-            .cloned()
+    let live =
+        |&version: &Version| (versions.get(version as usize)).filter(|it| !it.is_tombstone());
+    let state = |(revision, latest): (Revision, Vec<Version>)| {
+        let records: Vec<_> = latest.par_iter().filter_map(live).collect();
+        Snapshot::from_sorted_slice(revision, &records)
     };
-    let mut states: Vec<_> = states
-        .into_par_iter()
-        .map(|(revision, latest)| Snapshot::from_sorted(revision, latest.iter().filter_map(live)))
+    let mut states = Vec::from_iter(states.into_iter().map(state));
+    let event = |(record, replaced): (&Arc<Record>, _)| {
+        Event::new(&(), record.clone(), live(replaced).cloned())
+    };
+    let events: Vec<_> = (events.par_iter().zip(&replaced[live_at_floor..]))
+        .map(event)
         .collect();
-    let previous: Vec<_> = replaced[live_at_floor..].par_iter().map(live).collect();
 
     let mut history = History::new(identity, states.pop().expect("the head was pushed"), ());
-    history.prepend(floor, events.iter().cloned().zip(previous));
+    history.prepend_events(floor, events);
     history.prepend_checkpoints(states);
     Some(history)
 }
@@ -72,24 +73,24 @@ fn slots(versions: &[Arc<Record>], live_at_floor: usize) -> Option<(Vec<usize>, 
         return Some(((0..live_at_floor).collect(), live_at_floor));
     }
     let (old, events) = versions.split_at(live_at_floor);
-    let mut keys: Vec<&[u8]> = old.iter().map(|record| &*record.key).collect();
-    let mut rank: HashMap<&[u8], usize> = keys.iter().copied().zip(0..).collect();
+    let mut keys: Vec<&[u8]> = old.par_iter().map(|record| &*record.key).collect();
     let created = events
         .par_iter()
         .filter(|record| record.version == 1)
         .map(|record| &*record.key);
-    let mut created: Vec<_> = created.filter(|key| !rank.contains_key(key)).collect();
+    let mut created: Vec<_> = created
+        .filter(|key| keys.binary_search(key).is_err())
+        .collect();
     if !created.is_empty() {
         created.par_sort_unstable();
         created.dedup();
         keys.extend(created);
         // A stable sort finds the two sorted runs, and only merges them.
-        keys.sort();
-        rank.extend(keys.iter().copied().zip(0..));
+        keys.par_sort();
     }
     let slot_of = versions
         .par_iter()
-        .map(|record| rank.get(&*record.key).copied())
+        .map(|record| keys.binary_search(&&*record.key).ok())
         .collect::<Option<_>>()?;
     Some((slot_of, keys.len()))
 }

@@ -2,13 +2,15 @@
 //!
 //! It trails the history, and no write waits for it. A new one follows events at once, and reads
 //! the older records and events in steps, each from the latest view, so that it holds on to no old
-//! one.
+//! one. While nobody waits for events, it can read the records all at once instead.
 
 use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::{Part, Slice};
 use bytes::Bytes;
+use rayon::prelude::*;
 use tidemark_history::{
     Event, Indexes, Key, KeyRange, LastChanges, Record, Revision, Snapshot, Topic, Tree, ValueRef,
     View,
@@ -245,6 +247,39 @@ impl<N> Index<N> {
         self.unread.is_none() && self.floor <= floor
     }
 
+    /// Reads all records on all cores, in place of the steps. It must have been given no event yet, and
+    /// `head` must be the state at which it began.
+    pub fn read_all_records(&mut self, head: &Snapshot<N>)
+    where
+        N: Send + Sync,
+    {
+        assert_eq!(head.revision, self.known_from);
+        let all = head.positions(&self.keys);
+        let records = |part: Range<usize>| {
+            (head.records()).slice(all.start + part.start..all.start + part.end)
+        };
+        let placed = |record: &Arc<Record<N>>| (record.key.clone(), self.place_of(record));
+        let places = Tree::from_parts(all.len(), |part| records(part).map(placed));
+        let grouped = |start: usize| {
+            let part = start..all.len().min(start + VERSIONS_PER_STEP);
+            let groups = places.slice(part.clone()).map(|(_, place)| place.group);
+            (groups.zip(records(part))).filter(|&(group, _)| group != UNOWNED)
+        };
+        let starts = (0..all.len()).into_par_iter().step_by(VERSIONS_PER_STEP);
+        let mut owned: Vec<_> = starts.flat_map_iter(grouped).collect();
+        // It is stable, so each group's records stay in key order.
+        owned.par_sort_by_key(|(group, _)| group.0);
+        let state_of = |group: &[(Topic, &Arc<Record<N>>)]| {
+            let records = group.iter().map(|&(_, record)| record.clone());
+            (group[0].0, Snapshot::from_sorted(Revision(0), records))
+        };
+        let groups = owned.par_chunk_by(|one, next| one.0 == next.0);
+        for (name, state) in groups.map(state_of).collect::<Vec<_>>() {
+            self.group(name).state = state;
+        }
+        (self.places, self.unread) = (places, None);
+    }
+
     /// Reads some more of `view`, which must be at the revision of the last event applied.
     pub fn build_further<I: Indexes<Note = N>>(&mut self, view: &View<I>, floor: Revision) {
         if let Some(from) = self.unread.take() {
@@ -367,5 +402,61 @@ impl<N> Index<N> {
             event
         };
         (past.map(sent).collect(), quiet_from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_history::{History, HistoryId};
+
+    use super::*;
+    use crate::source::Cataloged;
+
+    fn record(key: String, number: usize) -> Arc<Record> {
+        let node = match number % 7 {
+            0 => String::new(),
+            _ => format!("node-{}", number % 100),
+        };
+        let value = match number % 1001 {
+            0 => "damaged".to_owned(),
+            _ => format!(r#"{{"metadata":{{"uid":"{number}"}},"spec":{{"nodeName":"{node}"}}}}"#),
+        };
+        Arc::new(Record {
+            value: value.as_bytes().into(),
+            version: 1,
+            ..Record::tombstone(key.as_bytes().into(), Revision(1))
+        })
+    }
+
+    #[test]
+    fn reading_all_records_at_once_gives_what_the_steps_give() {
+        let records = Vec::from_iter(["leases", "pods", "secrets"].iter().flat_map(|kind| {
+            (0..20_000).map(move |it| record(format!("/registry/{kind}/ns/{it:05}"), it))
+        }));
+        let head = Snapshot::from_sorted_slice(Revision(1), &Vec::from_iter(&records));
+        assert!(head.records().iter().eq(&records));
+        assert_eq!(
+            head.bytes(),
+            records.iter().map(|it| it.bytes()).sum::<usize>()
+        );
+        let history = History::new(HistoryId(1), head, ());
+        let view = history.draft();
+        let pods = (view.indexes.catalog())
+            .collection_of(b"/registry/pods/ns/a")
+            .unwrap();
+        let [mut at_once, mut in_steps] =
+            [(); 2].map(|()| Index::new(pods.clone(), |_| None, Revision(1)));
+        at_once.read_all_records(&view.head);
+        assert!(at_once.is_built(view.floor));
+        while !in_steps.is_built(view.floor) {
+            in_steps.build_further(view, view.floor);
+        }
+        assert!(at_once.places.iter().eq(in_steps.places.iter()));
+        assert_eq!([at_once.groups.len(), in_steps.groups.len()], [101; 2]);
+        for (name, Group { state, .. }) in &in_steps.groups {
+            let other = &at_once.groups[name].state;
+            assert!(state.records().iter().eq(other.records().iter()));
+            assert_eq!(state.bytes(), other.bytes());
+        }
     }
 }

@@ -106,12 +106,16 @@ impl<I: Cataloged> Source<I> {
         index.map(|index| &index.keys)
     }
 
-    /// Begins to index every collection of its own catalog that has an owner.
+    /// Indexes every collection of its own catalog that has an owner, on all cores. The source must be
+    /// new. Only the events from before it are left for [`Source::build_further`].
     pub fn index_own_collections(&mut self) {
         for collection in self.view.indexes.catalog().collections() {
             if collection.has_owner_in_value() {
                 self.index(collection.clone(), I::decoded);
             }
+        }
+        for index in &mut self.indexes {
+            index.read_all_records(&self.view.head);
         }
     }
 
