@@ -7,9 +7,7 @@ const MAX_LITERALS: usize = !IS_HEX as usize;
 /// Fewer digits do not pay for a step of their own.
 const MIN_HEX_DIGITS: usize = 16;
 const HASH_BITS: u32 = 11;
-const BASE_HASH_BITS: u32 = 13;
-/// So many places in the base are tried for each word.
-const PLACES: usize = 2;
+const BASE_HASH_BITS: u32 = 14;
 /// The shortest copy. Shorter ones save little beside their steps, and slow unpacking down.
 const WORD: usize = size_of::<u64>();
 
@@ -21,18 +19,17 @@ struct Copy {
     is_own: bool,
 }
 
-/// By the hash of a word, the first places at which a base has such a word.
-pub(super) struct WordIndex(Box<[[u16; PLACES]; 1 << BASE_HASH_BITS]>);
+/// By the hash of a word, the first place at which a base has such a word. Trying a second saves 2% of
+/// a pod's code, and takes a quarter longer.
+pub(super) struct WordIndex(Box<[u16; 1 << BASE_HASH_BITS]>);
 
 impl WordIndex {
     fn new(text: &[u8]) -> Self {
         assert!(text.len() <= usize::from(IS_OWN), "a base is too long");
-        let mut table = vec![[0; PLACES]; 1 << BASE_HASH_BITS];
+        let mut table = vec![0; 1 << BASE_HASH_BITS];
         // A base begins with what is most common, so its earlier places displace its later ones.
         for at in (0..text.len().saturating_sub(WORD - 1)).rev() {
-            let places = &mut table[hash(word(text, at), BASE_HASH_BITS)];
-            places.rotate_right(1);
-            places[0] = at as u16;
+            table[hash(word(text, at), BASE_HASH_BITS)] = at as u16;
         }
         Self(table.try_into().expect("it has that length"))
     }
@@ -53,12 +50,11 @@ pub(crate) fn pack(value: &[u8], known: KnownBases, code: &mut Vec<u8>) {
             // A copy never overlaps its source, so that it can be made in strides.
             best = Copy::of(&value[..at], from, &value[at..], true);
         }
-        for from in words[hash(wanted, BASE_HASH_BITS)].map(usize::from) {
-            if word(padded, from) == wanted {
-                let copy = Copy::of(text, from, &value[at..], false);
-                if copy.length > best.length {
-                    best = copy;
-                }
+        let from = usize::from(words[hash(wanted, BASE_HASH_BITS)]);
+        if word(padded, from) == wanted {
+            let copy = Copy::of(text, from, &value[at..], false);
+            if copy.length > best.length {
+                best = copy;
             }
         }
         if best.length < WORD {
@@ -71,16 +67,19 @@ pub(crate) fn pack(value: &[u8], known: KnownBases, code: &mut Vec<u8>) {
             true => (value, at - best.from - best.length),
             false => (text, usize::MAX),
         };
-        let earlier = source[..best.from]
-            .iter()
-            .rev()
-            .zip(value[written..at].iter().rev());
-        let back = earlier
-            .take(room)
-            .take_while(|(one, other)| one == other)
-            .count();
-        (at, best.from, best.length) = (at - back, best.from - back, best.length + back);
-        writer.literals(&value[written..at]);
+        let back = common_end(&source[..best.from], &value[written..at]).min(room);
+        best.extend_back(&mut at, back);
+        // The first place that has a word is often not the best, so this copy may replace the last.
+        let last = writer.last_copy_length();
+        if at == written
+            && (1..=room - back).contains(&last)
+            && source[..best.from].ends_with(&value[at - last..at])
+        {
+            writer.take_back_last_copy();
+            best.extend_back(&mut at, last);
+        } else {
+            writer.literals(&value[written..at]);
+        }
         writer.copy(at, best);
         (written, misses) = (at + best.length, 0);
         at = written;
@@ -98,6 +97,12 @@ impl Copy {
             length: common_length(&source[from..], wanted),
             is_own,
         }
+    }
+
+    /// Lets it begin so many bytes before `at`.
+    #[inline(always)]
+    fn extend_back(&mut self, at: &mut usize, bytes: usize) {
+        (*at, self.from, self.length) = (*at - bytes, self.from - bytes, self.length + bytes);
     }
 }
 
@@ -125,6 +130,12 @@ fn common_length(one: &[u8], other: &[u8]) -> usize {
     length + rest.take_while(|(one, other)| one == other).count()
 }
 
+#[inline(always)]
+fn common_end(one: &[u8], other: &[u8]) -> usize {
+    let pairs = one.iter().rev().zip(other.iter().rev());
+    pairs.take_while(|(one, other)| one == other).count()
+}
+
 struct Writer<'a> {
     code: &'a mut Vec<u8>,
     /// Where the code starts.
@@ -146,7 +157,19 @@ impl<'a> Writer<'a> {
         }
     }
 
-    fn literals(&mut self, mut bytes: &[u8]) {
+    #[inline(always)]
+    fn literals(&mut self, bytes: &[u8]) {
+        match bytes.len() {
+            0 => {}
+            length @ ..MIN_HEX_DIGITS => {
+                self.open(length as u8);
+                self.literals.extend_from_slice(bytes);
+            }
+            _ => self.many_literals(bytes),
+        }
+    }
+
+    fn many_literals(&mut self, mut bytes: &[u8]) {
         while !bytes.is_empty() {
             let digits = first_hex_run(bytes);
             for plain in bytes[..digits.start].chunks(MAX_LITERALS) {
@@ -186,6 +209,19 @@ impl<'a> Writer<'a> {
             };
             self.step((copy.length - done).min(MAX_COPY) as u8, source);
         }
+    }
+
+    /// Zero before the first step.
+    fn last_copy_length(&self) -> usize {
+        let step: &Step = self.code.last_chunk().expect("the head is as long");
+        usize::from(step[1])
+    }
+
+    /// Leaves the last step with only its literals.
+    fn take_back_last_copy(&mut self) {
+        let step = self.code.len() - size_of::<Step>();
+        self.open = Some(self.code[step]);
+        self.code.truncate(step);
     }
 
     fn step(&mut self, copy_length: u8, source: u16) {

@@ -441,9 +441,8 @@ mod tests {
         );
         let history = History::new(HistoryId(1), head, ());
         let view = history.draft();
-        let pods = (view.indexes.catalog())
-            .collection_of(b"/registry/pods/ns/a")
-            .unwrap();
+        let catalog = view.indexes.catalog();
+        let pods = catalog.collection_of(b"/registry/pods/ns/a").unwrap();
         let [mut at_once, mut in_steps] =
             [(); 2].map(|()| Index::new(pods.clone(), |_| None, Revision(1)));
         at_once.read_all_records(&view.head);
