@@ -136,7 +136,7 @@ func (v Value) Object(key Key) Object {
 }
 
 // paddingLength puts values on both sides of the sizes at which a server treats them differently:
-// it packs those of 1 to 256 KiB, and admits a get of over 60 KiB like a list.
+// it outlines those from 1 KiB, packs those up to 256 KiB, and admits a get of over 60 KiB like a list.
 func (v Value) paddingLength(key Key) uint64 {
 	length, draw := v.mixed()>>16%200, v.mixed()>>10%64
 	switch {

@@ -423,7 +423,7 @@ mod tests {
         };
         Arc::new(Record {
             value: value.as_bytes().into(),
-            version: 1,
+            version: 2,
             ..Record::tombstone(key.as_bytes().into(), Revision(1))
         })
     }
