@@ -1,5 +1,7 @@
 # Packing each value by itself
 
+No value is packed against another, and that stands. The fixed text that is called not built below [came later](fixed-bases.md).
+
 ## The problem
 
 0.6.0 packed each value against a base, the start of an earlier value in its directory. So a value's held length told how much of that

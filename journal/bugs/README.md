@@ -1063,6 +1063,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`backup --overwrite` replaces a link, and reports a backup that is not where it was sent](backup_replaces_link_or_pipe.md)
 - [A standalone cache's lists do not have a CRD's unusual `listKind`](crd_list_kind_is_not_served.md) (**open**)
 - [A write that goes straight to a member without a leader fails at once](leaderless_member_fails_writes.md)
+- [An upgrade's last restart stopped the store until a dead member returned](last_upgrade_waits_for_dead_member.md)
 - [After a power cut, upgraded members admit an emptied member of 0.6.0, which aborts](restarted_members_admit_old_release.md)
 - [A store's first kind cannot be appended to the output of `collections show`](shown_file_takes_no_first_kind.md)
 - [A kept null makes its item fail `oneOf`, so every change to its list gets 422](kept_null_freezes_list.md)

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** That all members have reached this release is known only in memory (`version_by_hearsay` in `crates/consensus/src/engine/peers.rs`). After a restart of all, `check_release` (`link.rs:88`) has nothing to refuse by.
 
-**Fix.** [0.6.0 is refused](../carry-less.md) whatever the members remember. Every release that is admitted can read every command. The fault would return with a new command that 0.7.0 cannot read, unless the members then keep on disk which protocol all have reached.
+**Fix.** [0.6.0 is refused](../carry-less.md) whatever the members remember. The [fixed bases](../fixed-bases.md) then brought a command that 0.7.0 cannot read. So the membership now records the protocol that all have reached, and that command is proposed only afterwards.
 
-**Test.** `versions::after_a_power_cut_an_emptied_member_of_0_6_is_still_refused` in `crates/consensus/tests/cluster` failed without the fix. The script is deleted, because its set-up was a rolling upgrade from 0.6.0. `bugs/scripts/old_member_is_refused.py` shows the refusal of that release itself.
+**Test.** `versions::after_a_power_cut_an_emptied_member_of_0_6_is_still_refused` in `crates/consensus/tests/cluster` failed without the fix, and the test beside it does the same for 0.7.0. The script is deleted, because its set-up was a rolling upgrade from 0.6.0. `bugs/scripts/old_member_is_refused.py` shows the refusal of that release itself.

@@ -399,7 +399,11 @@ impl<R: Send + 'static> Engine<R> {
         if self.membership.history == 0 || !self.may_change() {
             return;
         }
-        let mut membership = self.membership_with_reached_version();
+        // A change that is under way voids a restarting voter's shutdown notice, and this one can wait.
+        let mut membership = match self.membership.voters().all(|id| self.is_healthy(id)) {
+            true => self.membership_with_reached_version(),
+            false => self.membership.clone(),
+        };
         for member in membership
             .members
             .iter_mut()

@@ -213,3 +213,26 @@ async fn after_a_power_cut_an_emptied_member_older_than_all_had_reached_is_still
         cluster.assert_holds_all_writes().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_last_restart_of_an_upgrade_changes_no_membership_while_a_voter_is_down() {
+    let mut cluster = upgraded();
+    cluster.members[2].version = NEWER - 1;
+    cluster.start_all();
+    cluster.settle().await;
+    cluster.kill(1).await;
+    cluster.settle().await;
+    cluster.terminate(2).await.unwrap();
+    cluster.members[2].version = NEWER;
+    cluster.boot(2);
+    cluster.settle().await;
+    cluster.write(0, 1).await;
+    sleep(seconds(5)).await;
+    assert_eq!(cluster.status(0).lowest_version, NEWER);
+    assert!(cluster.status(0).required_version < NEWER);
+
+    cluster.boot(1);
+    cluster.settle().await;
+    sleep(seconds(5)).await;
+    assert!((0..3).all(|member| cluster.status(member).required_version == NEWER));
+}

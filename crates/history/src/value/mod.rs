@@ -31,10 +31,7 @@ pub struct Value {
     length: usize,
     /// Nobody ever waits to write, so a reader waits at most for one assignment.
     form: RwLock<Form>,
-    #[expect(
-        clippy::redundant_allocation,
-        reason = "nearly always absent, so only its inline size counts"
-    )]
+    /// Boxed, since it is nearly always absent.
     replaced: Option<Box<Arc<[u8]>>>,
 }
 

@@ -441,7 +441,7 @@ mod tests {
         );
         let history = History::new(HistoryId(1), head, ());
         let view = history.draft();
-        let catalog = view.indexes.catalog();
+        let catalog = Cataloged::catalog(&view.indexes);
         let pods = catalog.collection_of(b"/registry/pods/ns/a").unwrap();
         let [mut at_once, mut in_steps] =
             [(); 2].map(|()| Index::new(pods.clone(), |_| None, Revision(1)));
