@@ -4,7 +4,7 @@
 what 0.7.0 held. With a smaller record, a pod takes 0.57 of 0.7.0's memory in a member and 0.59 in a cache, which misses the goal of 0.55. A lease takes 0.63 and 0.65, which
 meets 0.65. The decision stands. This is format 7 and protocol 5.
 
-All figures are from **a very busy machine** (32 cores, with a load of 80 to 160). Sizes can be trusted. Times were taken only where both versions could alternate within one process.
+All figures are from **a very busy machine** (32 cores, with a load of 80 to 160). Sizes can be trusted. The packer's times come from one process, in which both versions alternated.
 
 ## The problem
 
@@ -63,6 +63,9 @@ A pod in protobuf. The time is against 0.7.0's packer, alternating 150 times in 
 Unpacking takes 0.92 of the time. We first believed that two places were faster than 0.7.0, because we had compared with the new packer and an empty base, which makes futile look-ups.
 A step for a UUID would save about 28 bytes of each object. It changes the code, and was not built.
 
+Whether a whole list in protobuf is no slower is **not settled**. In the runs above it took 7.0 core-µs for each pod against 5.3, and 1.06 for each lease against 0.90. Three runs side by side, with 400,000 pods and a load of
+over 200, gave 9.8, 7.5 and 5.9 against 7.4, 7.1 and 6.7. Only 0.7.0 was built with link-time optimisation.
+
 ## Beside 0.7.0
 
 The top byte of a code's count of steps was always zero, and now names its base. So no block, feed or snapshot has a new layout, a reader needs no context, and 0.7.0 refuses such a code instead of misreading it.
@@ -83,4 +86,4 @@ server one packing for each object.
 ## A member's start
 
 A member read its records into the index by owner one at a time, after it had passed `/readyz`. With 10 million objects that took 34 s. It now sorts them into their groups on all cores before it is ready. The snapshot's trees and events are built on all cores too,
-and a search of the sorted keys has replaced a hash table that one core filled. The index's past events, and an index that a cache asks for later, are still read in steps, because streams wait meanwhile.
+and a search of the sorted keys has replaced a hash table that one core filled. The index's past events, and an index that a cache asks for later, are still read in steps, because streams wait meanwhile. The gain has not been timed.
