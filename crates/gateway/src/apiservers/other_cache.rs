@@ -89,7 +89,7 @@ impl OtherCaches {
         awaited: Option<Awaited>,
         headers: HeaderMap,
     ) -> anyhow::Result<Response<Body>> {
-        let mut sender = self.connection(address).await?;
+        let mut sender = self.connection(address, awaited.is_some()).await?;
         let query = awaited.map_or(String::new(), |it| format!("?{}", it.query()));
         let uri = format!("https://{SERVER_NAME}{}{query}", self.path);
         // It has our mark, so a cache of 0.7.0 refuses it as a loop, and does not pass it on.
@@ -100,13 +100,20 @@ impl OtherCaches {
         Ok(sender.send_request(request).await?.map(Body::new))
     }
 
-    async fn connection(&self, address: SocketAddr) -> anyhow::Result<http2::SendRequest<Body>> {
+    /// One that has failed is dialed again only if it `is_reader`, and so has shown in the store that it lives.
+    async fn connection(
+        &self,
+        address: SocketAddr,
+        is_reader: bool,
+    ) -> anyhow::Result<http2::SendRequest<Body>> {
         let connections = &self.servers.cache_connections.0;
         let latest = connections.lock().entry(address).or_default().clone();
         let mut dialed = latest.lock().await;
         match &*dialed {
             Dialed::Open(sender) if !sender.is_closed() => return Ok(sender.clone()),
-            Dialed::Failed(at, why) if at.elapsed() < PAUSE_AFTER_FAILURE => bail!("{why}"),
+            Dialed::Failed(at, why) if !is_reader || at.elapsed() < PAUSE_AFTER_FAILURE => {
+                bail!("{why}")
+            }
             _ => {}
         }
         let outcome = timeout(DIAL_TIMEOUT, self.dial(address)).await;
@@ -115,12 +122,17 @@ impl OtherCaches {
             Ok(sender) => Dialed::Open(sender.clone()),
             Err(why) => Dialed::Failed(Instant::now(), format!("{why:#}")),
         };
-        let servers = Arc::downgrade(&self.servers);
-        tokio::spawn(async move {
-            tokio::time::sleep(IDLE_LIFETIME).await;
-            // The connection closes once its last request is over.
-            (servers.upgrade()).map(|it| it.cache_connections.0.lock().remove(&address))
-        });
+        if outcome.is_ok() {
+            let latest = latest.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(IDLE_LIFETIME).await;
+                // The connection closes once its last request is over.
+                let mut dialed = latest.lock().await;
+                if matches!(*dialed, Dialed::Open(_)) {
+                    *dialed = Dialed::Never;
+                }
+            });
+        }
         outcome
     }
 

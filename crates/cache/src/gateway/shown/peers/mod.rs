@@ -26,7 +26,7 @@ use tidemark_gateway::{Awaited, Defaults, OtherCaches};
 use tidemark_history::{KeyRange, KnownBases, Revision};
 use tidemark_kube::Collection;
 use tidemark_kv::block;
-use tidemark_mirror::{Era, Event, Index, Mirror, Record, Snapshot, Transfer};
+use tidemark_mirror::{Era, Event, Index, Mirror, Need, Record, Snapshot, Transfer};
 use tidemark_net::threads::run_pooled;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::codec::LengthDelimitedCodec;
@@ -149,8 +149,8 @@ impl Peers {
             }
         }?;
         let (address, revision, sent) = (taken.from, taken.revision, taken.changes.len());
-        // The store has been probed since, so a revision that the mirror has not reached is wrong.
-        let view = self.mirror.history().wait_until(|it| it.has_state).await;
+        self.mirror.history().wait_until(|it| it.has_state).await;
+        let view = self.mirror.fresh_view(Need::Everything).await.ok()?;
         let admitter = self.admitter.clone();
         let listed = run_pooled(async move {
             ensure!(start <= revision, "its state is from before the request");
