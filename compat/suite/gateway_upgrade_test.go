@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -192,4 +193,31 @@ func TestGatewayForwardsListsToTheRecordedBuildWhileOneIsReady(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// No kind is in use here, so only forwarded lists can bring a build into the record.
+func TestGatewayRecordsEveryBuildThatHasAnsweredAForwardedList(t *testing.T) {
+	t.Parallel()
+	z := newZoo(t, harness.Oldest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 2, "--feature-gates=MaxUnavailableStatefulSet=false"))
+	sets, first, second := z.createStatefulSet(), z.APIServers[0], z.APIServers[1]
+	second.Crash()
+	z.cache = z.StartCaches(1)[0].HTTP
+	store := harness.EtcdClient(t, z.Store, z.Store.Endpoints()...)
+	awaitRecordOf := func(form string, isSettled func(defaultsRecord) bool) {
+		harness.Eventually(t, func() error {
+			code, body := fetch(t, z.client, "GET", z.cache+sets, "", "Origin", "https://example.com")
+			if code != http.StatusOK || !strings.Contains(body, form) {
+				return fmt.Errorf("the list got %d: %s", code, body)
+			}
+			if sure(store.Get(t.Context(), defaultsKey)).Count == 0 || !isSettled(z.recordOfDefaults()) {
+				return errors.New("the record does not tell of it")
+			}
+			return nil
+		})
+	}
+	awaitRecordOf(`"partition":0}`, func(record defaultsRecord) bool { return len(record.Defaults) == 1 })
+	second.Argv = append(second.Argv, "--feature-gates=MaxUnavailableStatefulSet=true")
+	second.Launch().Await()
+	first.Crash()
+	awaitRecordOf(`"maxUnavailable":1`, func(record defaultsRecord) bool { return record.Since > 0 })
 }

@@ -886,6 +886,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With only the API, a custom kind's later page gets 410 if it is requested as a table](table_page_of_custom_kind_expires.md)
 - [A stalled watch ended at its deadline inside a revision, and with no bookmark](deadline_ends_watch_inside_revision.md)
 - [A new build of kube-apiserver makes every informer relist](patch_release_relists_fleet.md)
+- [An informer keeps the defaults of a kube-apiserver that only forwarded reads have reached](forwarded_list_keeps_unrecorded_defaults.md)
 - [A quiet etcd watch is cancelled as compacted when its member restarts](restart_cancels_quiet_etcd_watch.md) (**open**)
 - [Declaring a kind ends the watches of all others](new_kind_ends_every_watch.md) (**open**)
 

@@ -21,8 +21,8 @@ use tokio::time::timeout;
 use crate::floor::{defaults_in, defaults_since, write_own_key};
 use crate::{KindName, Memory, State};
 
-/// A note that is not written in this time is given up, since watchers or a shutdown wait for it.
-const NOTE_PATIENCE: Duration = Duration::from_secs(3);
+/// A note that is not written in this time is given up, since the end of the upgrade waits for it.
+const NOTE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Stands for a set of objects, each as an item of kube-apiserver's list.
 ///

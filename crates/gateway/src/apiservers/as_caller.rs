@@ -134,7 +134,15 @@ impl AsCaller<'_> {
                 }
             };
             let Failed { why, progress } = match outcome {
-                Ok(sent) => return self.screen(server, sent).await,
+                Ok(sent) => {
+                    if self.feeds_informer
+                        && sent.response.status().is_success()
+                        && !server.has_recorded_defaults.load(Relaxed)
+                    {
+                        server.has_fed_informer.store(true, Relaxed);
+                    }
+                    return self.screen(server, sent).await;
+                }
                 Err(failed) => failed,
             };
             failure = format!("{why:#}");

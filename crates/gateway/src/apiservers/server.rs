@@ -64,6 +64,8 @@ pub struct Server {
     pub is_ready: AtomicBool,
     /// Whether it was lately found to have defaults that are in the store's record.
     pub has_recorded_defaults: AtomicBool,
+    /// Whether it has answered an informer's read without that, since its defaults were last looked at.
+    pub has_fed_informer: AtomicBool,
     /// Whether its latest check got no answer at all. One that is only busy, or waits for etcd, gives some.
     pub(super) is_silent: watch::Sender<bool>,
     pub(super) reach: Mutex<Reach>,
@@ -235,6 +237,7 @@ impl Server {
             reached: Mutex::default(),
             has_dialed: Notify::new(),
             has_recorded_defaults: false.into(),
+            has_fed_informer: false.into(),
             processes_met: AtomicUsize::new(0),
             pools: Default::default(),
             exclusive: Mutex::default(),

@@ -47,7 +47,7 @@ use crate::{Memory, Options};
 /// The status is needed most when kube-apiserver does not answer.
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
 /// A cache that cannot reach the store must still stop soon.
-const LAST_NOTES_PATIENCE: Duration = Duration::from_secs(2);
+const LAST_NOTES_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A cache's front towards Kubernetes' clients.
 pub struct Gateway {

@@ -11,19 +11,20 @@ use futures::future::join_all;
 use tidemark_kube::Definition;
 use tidemark_net::next_beat;
 use tidemark_net::threads::run_pooled;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Shared;
 use super::defaults::{minor_in, release_in};
 use super::listing::list;
-use super::location::Failure;
+use super::location::{Failure, shares_prefix};
 use crate::apiservers::{Pinned, Server};
 use crate::exemption::{
     Comparison, Digest, Exemption, FormsNote, Removal, ShownForms, Verdict, note_shown_forms,
 };
 use crate::floor::defaults_in;
 use crate::memory::current_state;
-use crate::{Kind, List, State};
+use crate::{Kind, List, Recording, State};
 
 /// A cache that has just started has better things to ask.
 const NAMING_DELAY: Duration = Duration::from_secs(5);
@@ -39,23 +40,39 @@ const LIST_PAUSE: Duration = Duration::from_millis(250);
 
 /// Asks each ready process for its defaults ahead of need, so that kinds and forwarded reads can choose among them.
 pub async fn keep_naming(shared: &Shared) {
-    let has_recorded_defaults = async |server: &Server| {
+    let servers = Vec::from_iter(shared.servers.all());
+    if servers.len() > 1 {
+        let each = servers.into_iter().map(|it| keep_naming_one(shared, it));
+        join_all(Vec::from_iter(each)).await;
+    }
+}
+
+/// It also holds unrecorded defaults that an informer has been given after all, so that their end is a removal.
+async fn keep_naming_one(shared: &Shared, server: &Server) -> Infallible {
+    let ask = async || {
         server.is_ready.load(Relaxed).then_some(())?;
         let process = Pinned::to(&shared.servers, server).await.ok()?;
         let name = shared.defaults.of(&process).await.ok()?;
-        Some(defaults_in(&*shared.memory.last_state()?).contains(&name))
+        let is_recorded = defaults_in(&*shared.memory.last_state()?).contains(&name);
+        // Under another cluster's prefix, they would end that cluster's watches.
+        let must_hold = !is_recorded
+            && server.has_fed_informer.load(Relaxed)
+            && shares_prefix(shared).await.ok()?;
+        server.has_fed_informer.store(false, Relaxed);
+        Some((name, is_recorded, must_hold))
     };
-    let keep_asking = async |server: &Server| {
-        sleep(NAMING_DELAY).await;
-        loop {
-            let found = timeout(NAMING_TIMEOUT, has_recorded_defaults(server)).await;
-            (server.has_recorded_defaults).store(found == Ok(Some(true)), Relaxed);
-            sleep_until(next_beat(NAMING_INTERVAL)).await;
+    let mut held: Option<(String, watch::Receiver<Recording>)> = None;
+    sleep(NAMING_DELAY).await;
+    loop {
+        let found = timeout(NAMING_TIMEOUT, ask()).await.ok().flatten();
+        (server.has_recorded_defaults).store(matches!(found, Some((_, true, _))), Relaxed);
+        let name = found.as_ref().map(|(name, ..)| name);
+        held.take_if(|(held, hold)| Some(&*held) != name && *hold.borrow() != Recording::Pending);
+        if let Some((name, _, true)) = found {
+            let hold = shared.memory.hold_defaults(&name);
+            held = Some((name, hold));
         }
-    };
-    let servers = Vec::from_iter(shared.servers.all());
-    if servers.len() > 1 {
-        join_all(Vec::from_iter(servers.into_iter().map(keep_asking))).await;
+        sleep_until(next_beat(NAMING_INTERVAL)).await;
     }
 }
 

@@ -1,0 +1,17 @@
+# An informer keeps the defaults of a kube-apiserver that only forwarded reads have reached
+
+Status: fixed.
+
+**Found by** a model tester of [the exemptions](../upgrade-exemptions.md).
+
+**How it showed.** A cache named two kube-apiservers, and one got a gate that gives stateful sets a new default. An informer's list was forwarded there. After the gate was taken back, the informer got no 410, and kept a form that no server showed.
+0.7.0 did the same. It relisted by luck if a third build followed, which the exemptions had made it stop doing.
+
+**Cause.** Defaults entered the record only when a kind was followed with them, but lists were forwarded to every ready kube-apiserver. So that build's end was no removal.
+
+**Fix.** A list or watch is forwarded to a build of the record, while one is ready. If another answers all the same, the cache holds its defaults for as long as it stays ready.
+Holding those of every ready process would be simpler. But then each restart of a canary that nobody has read from would make the fleet relist.
+
+**What is left.** A cache looks once a second, from 5 s after its start. It misses a build that answers such a read and ends before the next look, and builds that share one address.
+
+**Test.** `TestGatewayForwardsListsToTheRecordedBuildWhileOneIsReady`, `TestGatewayRecordsEveryBuildThatHasAnsweredAForwardedList` and `bugs/scripts/forwarded_list_keeps_unrecorded_defaults.py`.
