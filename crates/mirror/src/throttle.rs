@@ -17,8 +17,6 @@ use crate::timing::{LULL, MAX_REFILL_REST, THROTTLE_INTERVAL, TOLERATED_PROBE_DE
 const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(30);
 /// So many resumes or connections within one [`LULL`] are a storm. That is 640 a second.
 const ARRIVALS_IN_A_STORM: u64 = 32;
-/// So many dials that wait for their handshakes are a storm too, however slowly it gets through.
-const WAITING_DIALS_IN_A_STORM: usize = 64;
 /// The longest that a copy stands still for a resuming fleet. Go gives up its dials after as long.
 const MAX_REST_FOR_RESUMES: Duration = Duration::from_secs(10);
 
@@ -117,11 +115,11 @@ impl Congestion {
         *latest = round_trip.min(*latest);
     }
 
-    pub fn demand(&self, now: Instant, waiting_dials: usize) -> Demand {
+    pub fn demand(&self, now: Instant, do_dials_wait: bool) -> Demand {
         let is_resuming = self.resumes.count > self.lists && !self.is_copy_awaited;
-        if is_resuming && waiting_dials >= WAITING_DIALS_IN_A_STORM {
+        if is_resuming && do_dials_wait {
             Demand::ResumingFleet
-        } else if self.is_present(now) {
+        } else if do_dials_wait || self.is_present(now) {
             Demand::Congested
         } else {
             Demand::None
@@ -245,11 +243,11 @@ mod tests {
             });
             (THROTTLE_INTERVAL * stopped.unwrap()).as_secs()
         };
-        assert_eq!(seconds_stopped(100, 5, false, 1000), 10);
-        assert_eq!(seconds_stopped(100, 5, false, 10), 4);
-        assert_eq!(seconds_stopped(100, 1, true, 1000), 4);
-        assert_eq!(seconds_stopped(5, 100, false, 1000), 4);
-        assert_eq!(seconds_stopped(0, 0, false, 1000), 4);
+        assert_eq!(seconds_stopped(100, 5, false, true), 10);
+        assert_eq!(seconds_stopped(100, 5, false, false), 4);
+        assert_eq!(seconds_stopped(100, 1, true, true), 4);
+        assert_eq!(seconds_stopped(5, 100, false, true), 4);
+        assert_eq!(seconds_stopped(0, 0, false, true), 4);
     }
 
     #[test]

@@ -57,6 +57,11 @@ pub fn waiting_dials() -> usize {
     COUNTERS.waiting_dials.get() as usize
 }
 
+/// Whether more wait than a few nodes make. That is a storm, however slowly it gets through.
+pub fn has_queue_of_dials() -> bool {
+    waiting_dials() >= 64
+}
+
 /// The part of the limit on connections that is in use.
 pub fn fullness() -> f64 {
     CAPACITY.open() as f64 / CAPACITY.limit as f64

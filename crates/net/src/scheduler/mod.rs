@@ -153,6 +153,11 @@ impl Scheduler {
         self.budget.has_cores_to_spare()
     }
 
+    /// Whether a storm of dials waits for handshakes, and other work would take the cores from those.
+    pub fn dials_lack_cores(&self) -> bool {
+        crate::monitoring::has_queue_of_dials() && !self.has_cores_to_spare()
+    }
+
     /// The mean time between two writes to a watcher of `crowd`, at present.
     fn period(&self, crowd: Crowd, now: Instant) -> Duration {
         (self.budget).period(crowd, self.joining.is_long(), now - self.origin)
@@ -222,12 +227,9 @@ impl Scheduler {
 
     /// Gives out every turn that may be taken now.
     fn hand_out<'a>(self: &'a Arc<Self>, mut state: MutexGuard<'a, State>, now: Instant) {
-        // A dial that waits behind a fleet's copies times out, and is then made again with all its siblings.
-        // Anybody can dial, so they count only while a fleet is known to be relisting.
-        let dials = usize::from(self.joining.is_long()) * crate::monitoring::waiting_dials();
         let cores = Cores {
             all: self.cores,
-            large: (self.cores.saturating_sub(self.urgent.load(Relaxed) + dials)).max(1),
+            large: (self.cores.saturating_sub(self.urgent.load(Relaxed))).max(1),
         };
         loop {
             let grant = || state.turns.grant(cores, now.into());

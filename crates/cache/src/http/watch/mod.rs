@@ -5,6 +5,7 @@ mod follower;
 mod lifecycle;
 mod live;
 mod output;
+mod relist;
 mod resume;
 
 use std::sync::Arc;
@@ -66,6 +67,7 @@ async fn with_state(
     end_bookmark: bool,
     bookmarks: bool,
 ) -> Result<Response<Body>, Status> {
+    relist::give_way_to_dials(call).await?;
     let latest = call.state_from(Age::Fresh, not_older_than).await?;
     let State { view, snapshot, .. } = call.resumable_state(latest).await;
     let (transfer, revision) = (open_transfer(call)?, snapshot.revision);

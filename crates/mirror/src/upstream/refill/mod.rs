@@ -15,7 +15,7 @@ use std::sync::Arc;
 use futures::future::select_all;
 use tidemark_history::Revision;
 use tidemark_kube::Catalog;
-use tidemark_net::threads;
+use tidemark_net::{monitoring, threads};
 use tidemark_replica::NotProvided;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -28,7 +28,7 @@ use super::peers::{Share, Taking};
 use super::source::Source;
 use crate::barrier::Probed;
 use crate::index::{Index, Snapshot};
-use crate::throttle::Throttle;
+use crate::throttle::{Demand, Throttle};
 use crate::timing::THROTTLE_INTERVAL;
 use crate::upstream::Upstream;
 
@@ -133,11 +133,11 @@ async fn read_from_origin(share: &Arc<Share>, kept: &Kept) -> Infallible {
     let parts = ledger.borrow().part_count().expect("it has just been cut");
     let is_awaited = upstream.settings.is_copy_awaited;
     let streams = parts.min(if is_awaited { STEADY_STREAMS } else { STREAMS });
-    // A short copy is over before it could hold anyone up, and everyone waits for a later one.
-    let is_throttled =
-        !is_awaited && parts as u64 > MIN_PARTS && !upstream.history.view().has_state;
+    // Everyone waits for a later copy.
+    let is_throttled = !is_awaited && !upstream.history.view().has_state;
+    let is_long = parts as u64 > MIN_PARTS;
     let throttle = Arc::new(Throttle::new(
-        if is_throttled { 0 } else { streams },
+        if is_throttled && is_long { 0 } else { streams },
         streams,
     ));
     let members = upstream.members.rotation().take(streams);
@@ -156,7 +156,7 @@ async fn read_from_origin(share: &Arc<Share>, kept: &Kept) -> Infallible {
     tokio::select! {
         biased;
         (never, ..) = select_all(streams) => never,
-        never = steer(upstream, &throttle), if is_throttled => never,
+        never = steer(upstream, &throttle, is_long), if is_throttled => never,
     }
 }
 
@@ -171,15 +171,23 @@ async fn cut_into_parts(attempt: &Attempt) {
     }
 }
 
-async fn steer(upstream: &Upstream, throttle: &Throttle) -> Infallible {
+/// A short copy is over before it could hold up the store or the network. But it can take all cores
+/// from a fleet's handshakes.
+async fn steer(upstream: &Upstream, throttle: &Throttle, is_long: bool) -> Infallible {
     // The first clients get to ask for their own objects before the copy takes the links.
     upstream.note_backlog();
     loop {
-        upstream.proof.request_probe();
+        if is_long {
+            upstream.proof.request_probe();
+        }
         sleep(THROTTLE_INTERVAL).await;
         let (now, mut congestion) = (Instant::now(), upstream.congestion.lock());
-        congestion.note_connections(tidemark_net::monitoring::accepted_connections(), now);
-        throttle.adjust(congestion.demand(now, tidemark_net::monitoring::waiting_dials()));
+        congestion.note_connections(monitoring::accepted_connections(), now);
+        let do_dials_wait = monitoring::has_queue_of_dials();
+        throttle.adjust(match is_long || do_dials_wait {
+            true => congestion.demand(now, do_dials_wait),
+            false => Demand::None,
+        });
     }
 }
 
