@@ -52,6 +52,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [refill](refill.md) | Getting a restarted cache its data, with no revision pinned; from the members, a cache or a checkpoint |
 | [starting-without-state](starting-without-state.md) | Serving resumes and a node's pods before the copy has arrived, and pacing that copy |
 | [gathering-crowds](gathering-crowds.md) | What gives way to a storm: crowds' writes and the initial sync. Why huge pages stay |
+| [crowd-budget](crowd-budget.md) | Crowds write as often as the idle cores allow. The copy and shared collections give way to a fleet's dials |
 | [shared-past](shared-past.md) | When a storm of resumes shares one past of all keys, and when each takes its slice |
 | [reaching-back](reaching-back.md) | Counting history as it is held, and refusing a hopeless past before fetching it |
 | [slices](slices.md) | Holding part of the data, on a starting cache and on an edge |

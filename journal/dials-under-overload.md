@@ -59,7 +59,7 @@ BALANCERS=5 scripts/compare balanced real-nodes --scale 0.125 --pin caches=0 --p
 | 9a5499e5, likewise | 1,000 | 146 | 22.3 | 3.8 | 45.8 |
 | 9a5499e5, with no header from the balancer | 1,000 | 200 | Not done after 96 | | |
 
-The run of 4b1b7315 lost 7,137 watches within 0.7 s, which is about one cache's share. The cause was not traced. That build also had a new shedder. The other finished runs lost none.
+The run of 4b1b7315 lost 7,137 watches within 0.7 s, which is about one cache's share. That was [probably the balancer](bugs/balancer_cuts_overloaded_cache.md). The other finished runs lost none.
 
 With 1,000 client-go nodes and P-256 keys, the clients' two cores were the slow side. They took up to 6 s to go on with a handshake.
 

@@ -1,6 +1,6 @@
 # Those who are back leave room for those who are not
 
-**Result.** While hundreds of watchers join a crowd, it writes a third as often, and its events are up to 200 ms late instead of 64. The initial sync also gives way to a storm of connections.
+**Result.** [One budget](crowd-budget.md) has since replaced these periods. While hundreds of watchers join a crowd, it writes a third as often, and its events are up to 200 ms late instead of 64. The initial sync also gives way to a storm of connections.
 The two gain about a tenth each, which is near the noise. Doing without [huge pages](#huge-pages) in a cache's first minute was a third change, which we took out again.
 **8,000 real nodes now resume in 6.1 s,** where one earlier run took 10.7. That is 2.3 times as long as 4,000 take, which **misses the goal** of 2.2. The relist of 8,000, at 22 s, is no quicker.
 
