@@ -53,7 +53,7 @@ BALANCERS=10 scripts/compare balanced real-nodes --scale 0.25 --set phase.sync.s
 
 | Change | What it gains by itself |
 | --- | --- |
-| **Thorough compression waits for half of the cores to be free.** Each of 29 changes a second spoils a block, and compressing that well costs more than sending the bytes that it saves | Compressing blocks fell from 11% of a relist's profile to 4%, and compressing events from 5% of a calm one to 1.6%. Blocks are up to a tenth larger meanwhile |
+| **Thorough compression waits for half of the cores to be free,** or for a block, until few answers are under way. Each of 29 changes a second spoils a block, and compressing that well costs more than sending the bytes that it saves | Compressing blocks fell from 11% of a relist's profile to 4%, and compressing events from 5% of a calm one to 1.6%. Blocks are up to a tenth larger meanwhile |
 | **The copy rests for up to 10 s while a resuming fleet dials,** if nobody waits for it. It was the resume's largest cost, about a quarter with its page faults. The old signs of a storm count arrivals, which an overloaded cache has few of | A prototype with no limit, with twice the pods: 15.4 to 6.6 s, and 29 to 14 core-s. A slow write made the quicker run not valid |
 | A short copy gives way to waiting dials too | Not measured apart |
 | **A fleet's copies of shared collections wait for up to 8 s** while dials wait and cores are short. They take their snapshots afterwards | A prototype, with 1,000 nodes on one core: a node's pods from 18.8 to 8.7 s, whole nodes from 21.6 to 18.5 s, and 21 to 18 core-s. With 2,000 nodes the dials timed out all the same. A relist that is bound by the link may lose that wait |

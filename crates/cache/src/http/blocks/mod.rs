@@ -12,7 +12,7 @@ mod plans;
 mod selection;
 
 use std::cell::RefCell;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -44,8 +44,10 @@ use super::transfers::Transfer;
 const AVERAGE_BLOCK_BYTES: usize = 128 << 10;
 pub const MAX_BLOCK_BYTES: usize = 4 * AVERAGE_BLOCK_BYTES;
 /// A block is compressed again, thoroughly, once this many have asked for it. That saves up to a tenth of
-/// its bytes for all later readers. But it takes longer than sending them, so it waits for cores to spare.
+/// its bytes for all later readers. But it takes longer than sending them, so it waits while cores are
+/// short and [`READERS_HELD_UP`] answers are under way.
 const READERS_FOR_THOROUGH: usize = 128;
+const READERS_HELD_UP: usize = 8;
 
 /// How much is kept compressed, as a multiple of the live data. It is counted before compression,
 /// so the memory is about a quarter of the live data.
@@ -229,9 +231,13 @@ fn find(
     Some(take(api, transfer, &entry.block))
 }
 
-/// If it is due and no cores are free, the count goes back, so that the next reader asks again.
+/// If it is due while other readers need the cores, the count goes back, so that the next reader asks again.
 fn is_due_for_thorough(api: &HttpApi, entry: &mut Entry<KeptBlock>) -> bool {
-    if entry.readers == READERS_FOR_THOROUGH && !api.scheduler.has_cores_to_spare() {
+    let holds_others_up = || {
+        api.blocks.deflated_readers.load(Relaxed) >= READERS_HELD_UP
+            && !api.scheduler.has_cores_to_spare()
+    };
+    if entry.readers == READERS_FOR_THOROUGH && holds_others_up() {
         entry.readers -= 1;
     }
     entry.readers == READERS_FOR_THOROUGH
