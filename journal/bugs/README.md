@@ -502,6 +502,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A flood of TLS handshakes delayed open watches by seconds](handshakes_delay_watches.md)
 - [An idle cache held dials for 5 s while their neighbours were slow](slow_neighbours_hold_dials.md)
 - [The balancer closed all connections of a cache that was only overloaded](balancer_cuts_overloaded_cache.md)
+- [Two stray clients doubled a sick cache's rest](stray_clients_double_the_rest.md)
 - [An overloaded cache did not know that it was behind with its handshakes](unnumbered_dials_are_never_closed.md)
 - [Behind the balancer, the watchers of a cache that had been unreachable heard nothing more](silent_behind_balancer.md)
 - [A killed cache went on accepting dials, and then reset them](dying_cache_resets_dials.md)

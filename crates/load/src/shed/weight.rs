@@ -183,6 +183,8 @@ impl Weight {
     fn note_cut(&mut self, now: Instant, sign: Option<Sign>) {
         let is_relapse = self.is_relapse(now);
         self.rest = match is_relapse {
+            // It has made no try that could have failed, and only sends a few stray clients away.
+            true if self.value == 0.0 => self.rest,
             true => LONGEST_REST.min(2 * self.rest),
             false => SHORTEST_REST,
         };
@@ -289,4 +291,37 @@ impl Weight {
         self.value = if lower < LEAST { 0.0 } else { lower };
         self.lowered = Some(now);
     }
+}
+
+#[test]
+fn stray_clients_of_a_cache_with_no_weight_do_not_lengthen_its_rest() {
+    const STEP: Duration = Duration::from_millis(100);
+    let (mut weight, mut now) = (Weight::default(), Instant::now());
+    let mut after = |seconds: u32, standing| {
+        for _ in 0..10 * seconds {
+            now += STEP;
+            let facts = Facts {
+                standing,
+                peers_as_of: now,
+                delay: Duration::from_millis(600),
+                is_link_late: true,
+                is_only_feed_late: false,
+                has_other_member: false,
+                speed: 1.0,
+                is_untried: false,
+                has_excess: standing == Standing::Sick,
+                lowest: 0.0,
+            };
+            weight.step(now, STEP, &facts);
+        }
+        weight.get()
+    };
+    assert_eq!(after(3, Standing::Sick), 0.0);
+    assert_eq!(after(10, Standing::Well), 0.0);
+    assert_eq!(after(3, Standing::Sick), 0.0);
+    assert!(after(31, Standing::Well) > 0.0);
+    // A try that fails does double it.
+    assert_eq!(after(3, Standing::Sick), 0.0);
+    assert_eq!(after(58, Standing::Well), 0.0);
+    assert!(after(3, Standing::Well) > 0.0);
 }
