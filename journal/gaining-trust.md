@@ -14,7 +14,7 @@ An SRE who tried 0.7.0 would not make it a production cluster's URL. Nothing sho
 | A response without `Tidemark-Revision` is never compared | A forwarded answer is kube-apiserver's own, and would pass whatever the cache holds | |
 | Protobuf by its bytes, JSON by its value | Kubelets read the first. Go escapes `<` where we do not | Converting both to one form would trust our own conversion |
 | A difference names a member, and never its value | Secrets are compared too | |
-| An event is missing once the other side has passed its revision, or after 30 s | A quiet resource has no later event to show the gap | |
+| An event is missing once the other side has passed its revision, or if a cache lacks it for 30 s | A quiet resource has no later event to show the gap | |
 | A connection for each request | A run of days outlasts tokens, certificates and servers with no code for that | One connection takes only 100 streams, and there are 124 watches |
 
 It reads both sides with the gateway's own parser of lists and events, which does not tell ADDED from MODIFIED. It does not try selectors or other users' rights.

@@ -51,17 +51,21 @@ func TestPreflightSaysWhatToMendOnKubeadm(t *testing.T) {
 		"--etcd-servers=" + old.Endpoint,
 		"--proxy-client-cert-file=" + plane.File("server.crt"), "--proxy-client-key-file=" + plane.File("server.key"),
 	})
+	command = slices.DeleteFunc(command, func(flag string) bool { return strings.HasPrefix(flag, "--requestheader-group-headers") })
 	kubectl := kubectlFor(t, harness.Kubeconfig(t, plane.URL(), plane.Admin))
 	kubectl("", "create serviceaccount default -n kube-system")
 	kubectl(fmt.Sprintf(`{apiVersion: v1, kind: Pod, metadata: {name: a, namespace: kube-system, labels: {component: kube-apiserver}},
 		spec: {containers: [{name: a, image: a, command: ["%s"]}]}}`, strings.Join(command, `","`)), "create -f -")
 	output, err = preflight(t, plane)
 	require.Error(t, err, output)
-	for _, text := range []string{"runs etcd 3.4.16", "/etc/kubernetes/manifests/etcd.yaml", "server.crt cannot name a user", "give each cache --authorization-mode Node,RBAC", "problems to mend first: 2"} {
+	for _, text := range []string{"runs etcd 3.4.16", "/etc/kubernetes/manifests/etcd.yaml", "server.crt cannot name a user", "give each cache --authorization-mode Node,RBAC", "no --requestheader-group-headers", "problems to mend first: 3"} {
 		assert.Contains(t, output, text)
 	}
 
 	cache := plane.StartCaches(1)[0]
+	output, err = harness.Run(t, "", harness.TidemarkProgram(), "preflight", "--kubeconfig", harness.Kubeconfig(t, cache.HTTP, plane.Admin))
+	require.Error(t, err, output)
+	assert.Contains(t, output, "leads to a cache")
 	harness.Eventually(t, func() error {
 		output, _ := harness.Run(t, "", harness.TidemarkProgram(), "status", "--cache-urls", cache.HTTP, "--ca", plane.Admin.CA, "--cert", plane.Admin.Cert, "--key", plane.Admin.Key)
 		if !strings.Contains(output, "WARNING: each read costs kube-apiserver a review") {

@@ -1082,3 +1082,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Checks that had been loosened, and fixes that no test forced](loosened_checks.md)
 - [A process could open only 48 ports, so the tests failed on many cores](many_ports_exhaust_descriptors.md)
 - [Two tests held most of the suite's ports, and failed on a busy machine](managed_tests_hold_most_ports.md)
+- [`tidemark verify` blamed a cache for a late kube-apiserver](verify_blames_cache_for_late_apiserver.md)
+- [Rotating the audit log locked its collector out](rotation_locks_out_log_reader.md)
+- [`tidemark preflight` passed a control plane on which no cache gets ready](preflight_passes_without_group_headers.md)
+- [`tidemark preflight` took a cache for kube-apiserver](preflight_takes_cache_for_apiserver.md)

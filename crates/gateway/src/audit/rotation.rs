@@ -1,7 +1,8 @@
 //! Rotates the audit log, with kube-apiserver's flags, defaults and names of files.
 
-use std::fs;
+use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -31,12 +32,12 @@ impl Rotation {
         coming_bytes: usize,
         now: SystemTime,
     ) -> io::Result<()> {
-        let length = match fs::symlink_metadata(path) {
-            Ok(about) if about.is_file() => about.len(),
+        let about = match fs::symlink_metadata(path) {
+            Ok(about) if about.is_file() => about,
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-            _ => 0,
+            _ => return Ok(()),
         };
-        let max_bytes = u64::from(self.audit_log_maxsize) << 20;
+        let (length, max_bytes) = (about.len(), u64::from(self.audit_log_maxsize) << 20);
         if max_bytes == 0 || length == 0 || length + coming_bytes as u64 <= max_bytes {
             return Ok(());
         }
@@ -45,7 +46,8 @@ impl Rotation {
         // A clock that was set back must not cost a file. The next write tries another name.
         if !backup.exists() {
             fs::rename(path, &backup)?;
-            self.delete_old(&backup, &names, now)?;
+            let created = create_like(path, &about);
+            self.delete_old(&backup, &names, now).and(created)?;
         }
         Ok(())
     }
@@ -70,6 +72,13 @@ impl Rotation {
         }
         Ok(())
     }
+}
+
+/// A collector that could read the old file must be able to read the new one.
+fn create_like(path: &Path, old: &Metadata) -> io::Result<()> {
+    let file = super::append_to(path)?;
+    fchown(&file, Some(old.uid()), Some(old.gid()))?;
+    file.set_permissions(old.permissions())
 }
 
 /// `audit.log` becomes `audit-2027-01-10T05-37-01.822.log`, in UTC.
@@ -105,9 +114,15 @@ impl BackupNames {
 
 #[test]
 fn a_full_log_is_moved_aside_and_only_its_own_surplus_and_expired_backups_are_deleted() {
+    use std::os::unix::fs::PermissionsExt;
+
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("audit.log");
-    let others = ["audit-2-1970-01-01T00-00-00.000.log", "audit-old.log"];
+    let others = [
+        "audit-2-1970-01-01T00-00-00.000.log",
+        "audit-old.log",
+        "audit.log",
+    ];
     for name in others {
         fs::write(directory.path().join(name), "").unwrap();
     }
@@ -118,21 +133,24 @@ fn a_full_log_is_moved_aside_and_only_its_own_surplus_and_expired_backups_are_de
     };
     let files_after = |coming_bytes, day| {
         fs::write(&path, "a line\n").unwrap();
+        fs::set_permissions(&path, PermissionsExt::from_mode(0o640)).unwrap();
         (rotation.make_room(&path, coming_bytes, SystemTime::UNIX_EPOCH + DAY * day)).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().mode() & 0o777, 0o640);
         let names = fs::read_dir(directory.path()).unwrap();
         let mut names =
             Vec::from_iter(names.map(|it| it.unwrap().file_name().into_string().unwrap()));
         assert_eq!(
             names.extract_if(.., |it| others.contains(&&**it)).count(),
-            2
+            3
         );
         names.sort();
         names
     };
     let backup = |day: u32| format!("audit-1970-01-{:02}T00-00-00.000.log", day + 1);
-    assert_eq!(files_after(1000, 1), ["audit.log"]);
+    assert_eq!(files_after(1000, 1), [""; 0]);
     assert_eq!(files_after(1 << 20, 1), [backup(1)]);
-    assert_eq!(files_after(1 << 20, 1), [backup(1), "audit.log".into()]);
+    assert_eq!(files_after(1 << 20, 1), [backup(1)]);
+    assert_eq!(fs::read(&path).unwrap(), b"a line\n", "that name was taken");
     assert_eq!(files_after(1 << 20, 2), [backup(1), backup(2)]);
     assert_eq!(files_after(1 << 20, 3), [backup(2), backup(3)]);
     assert_eq!(files_after(1 << 20, 20), [backup(20)]);

@@ -27,11 +27,15 @@ struct Findings {
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
     let (apiserver, mut findings) = (options.access.apiserver()?, Findings::default());
+    let metrics = apiserver.get_text("/metrics").await?;
+    ensure!(
+        !metrics.contains("\ntidemark_build_info{"),
+        "the kubeconfig leads to a cache: name a kube-apiserver with --apiserver"
+    );
     let version = apiserver.get_json("/version", "application/json").await?;
     findings.check(check_release(
         version["gitVersion"].as_str().unwrap_or_default(),
     ));
-    let metrics = apiserver.get_text("/metrics").await?;
     if !(metrics.lines()).any(|line| line.starts_with("process_start_time_seconds ")) {
         findings.problem("kube-apiserver hides the metric process_start_time_seconds, by which a cache notices its restarts. Take it out of --disabled-metrics");
     }
@@ -80,6 +84,9 @@ async fn check_front_proxy(apiserver: &Client, flags: &Flags, findings: &mut Fin
     };
     if !Path::new(authority).with_extension("key").exists() {
         findings.note(&format!("the key of {authority} is not beside it, so issue each cache's serving certificate where that key is kept"));
+    }
+    if flags.get("requestheader-group-headers").is_none() {
+        findings.problem("kube-apiserver has no --requestheader-group-headers, in which a cache names a caller's groups. Give it X-Remote-Group");
     }
     let Some((certificate, key)) =
         (flags.get("proxy-client-cert-file")).zip(flags.get("proxy-client-key-file"))

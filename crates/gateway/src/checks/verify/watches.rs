@@ -12,7 +12,7 @@ use super::pairing::{Difference, Item, Pairing, Side};
 use super::subject::{Failure, Subject, at};
 use crate::kinds::{Event, Wire};
 
-/// An event that only one side has sent for this long counts as missing. It also bounds the memory.
+/// An event that only one side has sent for this long ends the comparison. That also bounds the memory.
 const MAX_LAG: Duration = Duration::from_secs(30);
 /// Servers end watches when they restart or move their clients.
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
@@ -49,6 +49,15 @@ async fn open(subject: &Subject<'_>, after: i64) -> anyhow::Result<Vec<Wire<Inco
     Ok(wires)
 }
 
+/// A kube-apiserver that is late has not contradicted the cache. Its watch stands still while its etcd does.
+fn late(given_by: Side, item: &Item, cache: &str) -> Failure {
+    let why = format!("only {given_by} gave {item} within {MAX_LAG:?}");
+    match given_by {
+        Side::ApiServer => Failure::Differs(cache.into(), Difference(why)),
+        Side::Cache => Failure::Unverified(anyhow!(why)),
+    }
+}
+
 /// Returns true once all that came before `end` has been matched, and false if a watch ends sooner.
 async fn follow(
     subject: &Subject<'_>,
@@ -70,10 +79,7 @@ async fn follow(
         let (event, source) = match (outcome, unmatched) {
             (Some((event, source, _)), _) => (event, source),
             (None, None) => return Ok(true),
-            (None, Some(((side, item), cache))) => {
-                let late = format!("only {side} gave {item} within {MAX_LAG:?}");
-                return Err(at(cache)(Difference(late)));
-            }
+            (None, Some(((side, item), cache))) => return Err(late(side, item, &cache.url)),
         };
         let server = subject.caches.get(source).unwrap_or(&subject.apiserver);
         let (through, item) = match event {
@@ -98,4 +104,23 @@ async fn follow(
             pairing.complete(side, through).map_err(&at_cache)?;
         }
     }
+}
+
+#[test]
+fn only_a_late_cache_is_a_difference() {
+    let version = crate::Version {
+        namespace: String::new(),
+        name: "a".into(),
+        revision: 5,
+        object: "{}".into(),
+    };
+    let item = Item::new(version, false);
+    assert!(matches!(
+        late(Side::ApiServer, &item, "c"),
+        Failure::Differs(..)
+    ));
+    assert!(matches!(
+        late(Side::Cache, &item, "c"),
+        Failure::Unverified(_)
+    ));
 }
