@@ -40,7 +40,7 @@ impl StateMachine for Recorder {
 
     fn set_history(&mut self, _history: u64) {}
 
-    fn freeze(&mut self) -> Chunks {
+    fn freeze(&mut self, _protocol: u32) -> Chunks {
         Box::new(self.0.lock().unwrap().clone().into_iter().map(Into::into))
     }
 
