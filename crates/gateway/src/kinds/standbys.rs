@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join_all, select_ok};
@@ -46,6 +47,8 @@ pub struct Standbys {
     found: Mutex<Vec<Pinned>>,
     /// The turn of the archive that answered the latest fetch, and how long that took.
     latest_fetch: Mutex<(usize, Duration)>,
+    /// For the followed process and then the others. Each further reference is a fetch under way there.
+    spread_fetches: Mutex<Vec<Arc<()>>>,
 }
 
 /// A watch, and the connection on which it occupies a stream.
@@ -59,6 +62,7 @@ impl Standbys {
             defaults,
             found: Mutex::default(),
             latest_fetch: Mutex::default(),
+            spread_fetches: Mutex::default(),
         }
     }
 
@@ -88,6 +92,29 @@ impl Standbys {
     /// Whether there is any, or was one until lately.
     pub fn are_known(&self) -> bool {
         self.found.lock().len() > 1
+    }
+
+    /// Where one of very many fetches should go, so that each process gets as many as it can answer.
+    /// `None` is the followed one. The fetch counts for as long as the second result is held.
+    pub fn least_busy(&self) -> (Option<Arc<dyn Archive>>, Arc<()>) {
+        let mut others = self.others();
+        others.retain(|it| it.server().is_ready.load(Relaxed));
+        let mut counts = self.spread_fetches.lock();
+        counts.resize_with(others.len() + 1, Arc::default);
+        let least = (counts.iter().enumerate()).min_by_key(|(_, it)| Arc::strong_count(it));
+        let (turn, count) = least.expect("the followed process has a count");
+        let standby = turn.checked_sub(1).map(|it| others.swap_remove(it));
+        (
+            standby.map(|it| Arc::new(self.archive_at(it)) as _),
+            count.clone(),
+        )
+    }
+
+    fn archive_at(&self, process: Pinned) -> KindArchive {
+        let own = &self.past.archive;
+        let archive = KindArchive::new(own.kind.clone(), own.servers.clone());
+        archive.source.store(Some(Arc::new(process)));
+        archive
     }
 
     /// All but the followed process.
@@ -150,12 +177,7 @@ impl Archive for Standbys {
         revision: i64,
     ) -> Result<Version, Unfetched> {
         let own = &*self.past.archive;
-        let at_standby = |process| {
-            let archive = KindArchive::new(own.kind.clone(), own.servers.clone());
-            archive.source.store(Some(Arc::new(process)));
-            archive
-        };
-        let others = self.others().into_iter().map(at_standby);
+        let others = self.others().into_iter().map(|it| self.archive_at(it));
         let archives = Vec::from_iter([own.clone()].into_iter().chain(others));
         let (first, took) = *self.latest_fetch.lock();
         let delay = LEAST_HEDGE_DELAY.max(took * HEDGE_FACTOR);

@@ -48,6 +48,8 @@ pub struct Replay {
     pub next: Option<Change>,
     /// Whether it reaches no further only because watches broke off, so that another attempt may.
     pub is_unanswered: bool,
+    /// Older changes that were read before a watch failed. Some are missing between them and `floor`.
+    pub before_hole: Vec<Change>,
 }
 
 impl Replay {
@@ -64,11 +66,13 @@ impl Replay {
         older.changes.append(&mut self.changes);
         (self.floor, self.changes) = (older.floor, older.changes);
         self.is_unanswered = older.is_unanswered;
+        self.before_hole.append(&mut older.before_hole);
     }
 
     /// What its objects take.
     pub fn bytes(&self) -> usize {
-        self.changes.iter().map(|it| it.version.object.len()).sum()
+        let all = self.changes.iter().chain(&self.before_hole);
+        all.map(|it| it.version.object.len()).sum()
     }
 }
 
@@ -103,6 +107,8 @@ pub async fn replay(
     for (end, older) in segments.into_iter().rev() {
         if whole.floor == end {
             whole.prepend(older);
+        } else {
+            (whole.before_hole).extend(older.before_hole.into_iter().chain(older.changes));
         }
     }
     whole

@@ -15,6 +15,8 @@ use crate::showing::{Change, Replayed, WatchCache};
 /// A segment is given up after so many watches in a row that got no further. A time would not do, since
 /// an overloaded kube-apiserver takes seconds to refuse one.
 const MAX_FRUITLESS_WATCHES: u32 = 4;
+/// How far beyond the oldest revision that a refusal names the next watch may start, at first.
+const FIRST_LEAP_REVISIONS: i64 = 2048;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct Segment {
@@ -24,6 +26,9 @@ pub struct Segment {
     /// How much later it starts after a refusal that names no revision.
     step: i64,
     changes: VecDeque<Change>,
+    /// See [`Replay::before_hole`].
+    before_hole: Vec<Change>,
+    /// Of both.
     bytes: usize,
     max_bytes: usize,
     /// Whether the last watch ended with the server's word that it has no more.
@@ -49,6 +54,7 @@ impl Segment {
             floor,
             step,
             changes: VecDeque::new(),
+            before_hole: Vec::new(),
             bytes: 0,
             max_bytes,
             has_heard_all: false,
@@ -58,6 +64,7 @@ impl Segment {
     /// Returns the segment's last revision too.
     pub async fn read(mut self, source: &dyn WatchCache) -> (i64, Replay) {
         let (mut whole, mut fruitless, mut last_hint) = (self.floor, 0, None);
+        let mut longest_leap = FIRST_LEAP_REVISIONS;
         while whole <= self.advance(whole) && fruitless < MAX_FRUITLESS_WATCHES {
             match self.watch(source, whole).await {
                 End::Complete(next) => {
@@ -70,6 +77,7 @@ impl Segment {
                             changes,
                             next,
                             is_unanswered: false,
+                            before_hole: self.before_hole,
                         },
                     );
                 }
@@ -77,9 +85,13 @@ impl Segment {
                     let hint = source.oldest_accepted().filter(|it| *it >= whole);
                     // By the next watch it will have forgotten as much again as between the last two.
                     let drift = hint.zip(last_hint).map_or(0, |(now, before)| now - before);
+                    // Unless that was only a stall, which would otherwise be lost a second time.
+                    let drift = drift.min(longest_leap);
+                    longest_leap += drift;
                     whole = hint.map_or(whole + self.step, |oldest| oldest + 1 + drift);
                     last_hint = hint;
-                    self.raise_floor(whole);
+                    self.floor = whole;
+                    self.before_hole.extend(self.changes.drain(..));
                 }
                 End::BrokenOff(reached) if reached > whole => {
                     (whole, fruitless, last_hint) = (reached, 0, None);
@@ -88,15 +100,20 @@ impl Segment {
                     fruitless += 1;
                     sleep(RETRY_PAUSE).await;
                 }
-                End::Disordered => break,
+                End::Disordered => {
+                    self.changes.clear();
+                    break;
+                }
             }
         }
         let through = self.advance(i64::MAX);
         let is_unanswered = fruitless == MAX_FRUITLESS_WATCHES && !self.has_heard_all;
+        self.before_hole.extend(self.changes);
         (
             through,
             Replay {
                 is_unanswered,
+                before_hole: self.before_hole,
                 ..Replay::empty(through)
             },
         )
@@ -141,6 +158,11 @@ impl Segment {
         if change.version.revision > self.floor {
             self.bytes += change.version.object.len();
             self.changes.push_back(change);
+        }
+        while self.bytes > self.max_bytes
+            && let Some(old) = self.before_hole.pop()
+        {
+            self.bytes -= old.version.object.len();
         }
         while self.bytes > self.max_bytes {
             self.raise_floor(self.changes[0].version.revision);

@@ -289,3 +289,34 @@ async fn healthy_servers_get_one_watch_for_each_stretch_and_a_restarted_one_shor
         assert!(watches <= most_watches, "{watches}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_was_read_before_a_hole_is_kept_apart() {
+    /// It forgets up to revision 25,000 as soon as its first watch has ended.
+    struct Overtaking(Arc<Full>);
+
+    impl WatchCache for Overtaking {
+        fn replay(&self, after: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
+            if *self.0.watches.lock() > 0 && after < 25_000 {
+                return futures::stream::iter([Replayed::TooOld]).boxed();
+            }
+            self.0.replay(after, None)
+        }
+
+        fn oldest_accepted(&self) -> Option<i64> {
+            Some(25_000)
+        }
+    }
+
+    let server = Arc::new(Overtaking(Full::new(0, 0)));
+    let replayed = replay(server, 10_000, 30_000, usize::MAX).await;
+    let revisions = |all: &[Change]| Vec::from_iter(all.iter().map(|it| it.version.revision));
+    assert_eq!(
+        revisions(&replayed.changes),
+        Vec::from_iter(25_002..=30_000)
+    );
+    assert_eq!(
+        revisions(&replayed.before_hole),
+        Vec::from_iter(10_001..19_999)
+    );
+}

@@ -7,9 +7,13 @@ use tidemark_history::Revision;
 use tokio::time::timeout;
 
 use super::comparison::Comparison;
-use super::past::{Linked, Past, REPLAYED_OUTAGES, Sources, with_margin};
+use super::past::{Linked, Past, REPLAYED_OUTAGES, Sources, Witness, with_margin};
 use super::peers::{STORE_PATIENCE, Whom};
+use crate::gateway::ages::WATCH_CACHE_EVENTS;
 use crate::gateway::own_keys::read;
+
+/// A full watch cache still has so many by the time a watch has been opened.
+const SURELY_KEPT_REVISIONS: i64 = WATCH_CACHE_EVENTS as i64 - 1400;
 
 pub enum Early {
     FromPeer(Past),
@@ -33,8 +37,10 @@ pub async fn replay_early(
     let is_replayed =
         REPLAYED_OUTAGES.contains(&(through.0 - began.0)) && !mirror.past_reader(began).is_near();
     is_replayed.then_some(())?;
-    let oldest_client = note.oldest_bookmark.map_or(began, Revision);
-    let after = with_margin(began, through, true).min(oldest_client);
+    let after = (note.oldest_bookmark).map_or(with_margin(began, through, true), Revision);
+    // A refused watch loses more time than the oldest few clients would need for a second replay.
+    let surely_kept = mirror.probed_revision() - SURELY_KEPT_REVISIONS;
+    let after = after.max(surely_kept).min(began);
     for whom in [Whom::Running, Whom::Reader] {
         if let Some(peers) = &sources.peers
             && let Some(past) = peers.past(whom, [after, after, through], max_bytes).await
@@ -58,14 +64,14 @@ pub async fn finish(sources: Sources, early: impl Future<Output = Option<Early>>
             floor,
             events,
             mut shown,
-            ..
+            is_exhausted,
         })) => {
             sources.recall_replaced(floor, &events, &mut shown).await;
             Past::Named {
                 floor,
                 events,
                 shown,
-                exhausted: None,
+                exhausted: is_exhausted.then_some(Witness::ApiServer),
             }
         }
     }

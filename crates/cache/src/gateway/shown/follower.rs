@@ -32,7 +32,7 @@ use super::matcher::{
 };
 use super::past::{self, Past, Sources, Tally, Witness};
 use super::peers::{Peers, WORTH_A_CLAIM, Whom, form_name};
-use super::recall::{is_list_cheaper, recall};
+use super::recall::recall;
 use super::second_watch::SecondWatch;
 use super::upgrade::Build;
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
@@ -45,7 +45,13 @@ const TICK: Duration = Duration::from_millis(250);
 const BOOKMARK_DELAY: Duration = Duration::from_millis(500);
 /// For each kind, however many clients wait.
 const FETCHES_AT_ONCE: usize = 32;
+/// The versions of a longer past are fetched from all kube-apiservers, so many at once.
+const LONG_PAST_EVENTS: usize = 1000;
+const SPREAD_FETCHES_AT_ONCE: usize = 96;
 const SHOWINGS_AT_ONCE: usize = 512;
+/// A fetch costs kube-apiserver as much as 30 objects of a list. But a list spares only the fetches of
+/// current versions, and that of a large kind has taken 80 s at a saturated server.
+const OBJECTS_PER_FORGOTTEN: usize = 10;
 /// A longer backlog has its bytes counted less often than at each tick.
 const EVENTS_COUNTED_PER_TICK: usize = 16_384;
 /// A kube-apiserver that has just started refuses a large kind until its own cache is filled. If
@@ -542,7 +548,8 @@ impl Follower {
     fn list_if_cheaper(&mut self) {
         if let Some((objects, is_put_off)) = self.offered
             && !self.matcher.draft().has_state
-            && is_list_cheaper(objects as usize, self.matcher.unshown_past())
+            && self.matcher.unshown_past()
+                > LONG_PAST_EVENTS.max(objects as usize / OBJECTS_PER_FORGOTTEN)
         {
             // The note would leave the same versions to be fetched.
             self.recalling.take_if(|_| is_put_off);
@@ -606,7 +613,10 @@ impl Follower {
         let awaits_list = !self.matcher.draft().has_state
             && self.loss.is_none()
             && self.list_delay.is_cancelled();
-        while self.fetches.len() < FETCHES_AT_ONCE && self.failed_fetches < FETCHES_AT_ONCE {
+        let is_past_long = self.matcher.backlog().1 > LONG_PAST_EVENTS && !awaits_list;
+        let standbys = self.second_watch.standbys().filter(|_| is_past_long);
+        let at_once = standbys.map_or(FETCHES_AT_ONCE, |_| SPREAD_FETCHES_AT_ONCE);
+        while self.fetches.len() < at_once && self.failed_fetches < FETCHES_AT_ONCE {
             let of_past = (!awaits_list).then(|| self.matcher.next_want(true));
             let wants = [self.matcher.next_want(false), of_past.flatten()];
             if wants == [None, None] {
@@ -615,8 +625,21 @@ impl Follower {
             for want in wants.into_iter().flatten() {
                 let mut sources = self.sources.clone();
                 sources.archive = self.second_watch.archive().unwrap_or(sources.archive);
+                let (standby, count) = standbys.map(Standbys::least_busy).unzip();
                 self.fetches.push(Box::pin(async move {
-                    let fetched = sources.fetch(&want.key, want.at).await;
+                    let (_count, key) = (count, &want.key);
+                    // Only the followed process can say that a version is not to be had.
+                    if let Some(archive) = standby.flatten()
+                        && let Ok(version) = (Sources {
+                            archive,
+                            ..sources.clone()
+                        })
+                        .fetch(key, want.at)
+                        .await
+                    {
+                        return (want, Ok(version));
+                    }
+                    let fetched = sources.fetch(key, want.at).await;
                     (want, fetched)
                 }));
             }
@@ -680,10 +703,11 @@ impl Follower {
         let limit = self.settings.window_limit(self.matcher.stored().bytes());
         if let Some(comparisons) = &mut self.comparisons {
             let interval = match self.shown.has_short_past.load(Relaxed) {
+                // Such a kind has no margin in kube-apiserver's watch cache to spend on a delay.
                 true => SHORT_BOOKMARK_INTERVAL,
-                false => BOOKMARK_INTERVAL,
+                false => BOOKMARK_INTERVAL + BOOKMARK_DELAY,
             };
-            let oldest_bookmark = self.ages.head_before(interval + BOOKMARK_DELAY);
+            let oldest_bookmark = self.ages.head_before(interval);
             let oldest_bookmark = oldest_bookmark.unwrap_or(self.start);
             comparisons.tick(&self.matcher, &self.shown.mirror, oldest_bookmark);
         }

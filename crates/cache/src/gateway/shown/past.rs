@@ -75,8 +75,8 @@ pub struct Linked {
     pub floor: Revision,
     pub events: Vec<Event>,
     pub shown: ShownVersions,
-    /// Whether another attempt may reach further back.
-    is_unanswered: bool,
+    /// Whether it falls short, and another attempt would reach no further.
+    pub is_exhausted: bool,
 }
 
 /// Who can name a kind's past.
@@ -234,7 +234,7 @@ impl Sources {
                     tokio::time::sleep(RETRY).await;
                     return Past::Unanswered;
                 };
-                asked = (!linked.is_unanswered).then_some(after);
+                asked = linked.is_exhausted.then_some(after);
                 (linked.floor, linked.events, linked.shown)
             }
             Witness::Gap => {
@@ -352,18 +352,25 @@ impl Sources {
         max_bytes: usize,
     ) -> Option<Linked> {
         let (mirror, admitter) = (&self.mirror, &self.admitter);
-        let (replay, read) =
+        let (mut replay, read) =
             replay_and_read(mirror, admitter, source, (after, through), max_bytes).await;
         let resource = admitter.collection().resource();
         tracing::debug!(resource, replay.floor, %through, "replayed");
         let (replayed_from, is_unanswered) = (Revision(replay.floor), replay.is_unanswered);
-        let (floor, events, shown) = self.link(replay, read, through).await?;
+        let before_hole = std::mem::take(&mut replay.before_hole);
+        let (floor, events, mut shown) = self.link(replay, read, through).await?;
+        // If etcd names those changes, they need no fetch.
+        if floor == replayed_from && self.is_shown_by_watches {
+            shown
+                .raw
+                .extend(before_hole.into_iter().map(|it| it.version));
+        }
         Some(Linked {
             floor,
             events,
             shown,
             // What could not be linked would be of no use the next time either.
-            is_unanswered: is_unanswered && floor == replayed_from,
+            is_exhausted: floor > after && (!is_unanswered || floor > replayed_from),
         })
     }
 

@@ -28,11 +28,6 @@ const FETCHES_AT_ONCE: usize = 16;
 /// After this, kube-apiserver is asked for the list after all, which also shows whether it refuses the kind.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// Whether a list of so many `objects` costs less than so many `fetches`.
-pub fn is_list_cheaper(objects: usize, fetches: usize) -> bool {
-    fetches > MIN_FETCHES.max(objects / OBJECTS_PER_FETCH)
-}
-
 /// The kind's objects as kube-apiserver has shown them, unless a list is the cheaper way to those.
 pub async fn recall(shown: Arc<Shown>, sources: Sources, key: NoteKey) -> Option<Listed> {
     run_pooled(async move {
@@ -104,7 +99,7 @@ async fn show_uncovered(
     drop(view);
 
     let objects = stored.positions(&sources.keys).len();
-    if is_list_cheaper(objects, lacking.len()) {
+    if lacking.len() > MIN_FETCHES.max(objects / OBJECTS_PER_FETCH) {
         return None;
     }
     let fetch = |(key, written): (Key, Revision)| async move {

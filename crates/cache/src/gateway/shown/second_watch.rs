@@ -164,6 +164,11 @@ impl SecondWatch {
         self.contest.first = Progress::at(version);
     }
 
+    /// Those of the kind, if any are known.
+    pub fn standbys(&self) -> Option<&Standbys> {
+        self.standbys.as_deref().filter(|it| it.are_known())
+    }
+
     /// Where to fetch versions while the followed process is in doubt.
     pub fn archive(&self) -> Option<Arc<dyn Archive>> {
         let standbys = self.standbys.as_ref().filter(|_| self.versions.is_some())?;

@@ -15,7 +15,7 @@ use tidemark_net::threads::run_pooled;
 use tokio::time::{sleep, timeout};
 
 use super::super::admit::Admitter;
-use super::super::{Reach, Shown, Standing, Wanted};
+use super::super::{PATIENCE, Reach, Shown, Standing, Wanted};
 use super::wire::{self, Change, LAST_FRAME, Part, Question, Summary};
 
 /// A replay has taken 20 s at overloaded kube-apiservers, which a second one would only have slowed.
@@ -58,13 +58,16 @@ pub async fn give(
     }
     check_form(&shown, &form)?;
     let giving = shown.mirror.begin_giving().await?;
-    // A history passes no change of its form. So once it has come as far as the store, that is the
-    // present form, and the taker's too if its own history gets as far.
-    let wanted = match part {
-        Part::Past { .. } => Wanted::Changes,
-        Part::State => Wanted::State,
+    // A history passes no change of its form. So at a revision that the taker's history has too, both
+    // have the same.
+    let view = match part {
+        Part::Past { through, .. } => {
+            let reaching = timeout(PATIENCE, view_from(&shown, Revision(through)));
+            reaching.await.context("the kind is too far behind")??
+        }
+        Part::State => (shown.view(Wanted::State, Age::Fresh).await)
+            .map_err(|why| anyhow!("the kind is not fresh: {why:?}"))?,
     };
-    let view = fresh_view(&shown, wanted).await?;
     let (stored, catalog) = (shown.mirror.history().view(), shown.catalog.clone());
     let defined_at = *shown.defined_at.lock();
     let (revision, digest, changes) = run_pooled(async move {
@@ -136,9 +139,22 @@ fn check_form(shown: &Shown, form: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn fresh_view(shown: &Shown, wanted: Wanted) -> anyhow::Result<Arc<View>> {
-    let view = shown.view(wanted, Age::Fresh).await;
-    view.map_err(|why| anyhow!("the kind is not fresh: {why:?}"))
+/// Waits for a view of the mirror's present era that has reached `revision`. A kind may trail the store by
+/// seconds in a storm, and its past is as good then.
+async fn view_from(shown: &Shown, revision: Revision) -> anyhow::Result<Arc<View>> {
+    let begun = shown.view(Wanted::Changes, Age::Any).await;
+    let era = (begun.map_err(|why| anyhow!("the kind is not followed yet: {why:?}"))?)
+        .indexes
+        .era;
+    let view = shown
+        .history
+        .wait_until(|it| it.revision() >= revision)
+        .await;
+    ensure!(
+        view.indexes.era == era && !shown.has_ended(),
+        "the kind's history has ended"
+    );
+    Ok(view)
 }
 
 /// Whether there is an answer that no wait would make better.
@@ -162,7 +178,7 @@ fn is_all_for_now(reach: &Reach, wanted: i64, through: i64) -> bool {
 
 /// Waits for `part` as a client's read would, but only until there is some of it.
 async fn get(shown: &Shown, form: &str, part: Part) -> anyhow::Result<()> {
-    fresh_view(shown, Wanted::Changes).await?;
+    view_from(shown, Revision(0)).await?;
     check_form(shown, form)?;
     let Part::Past {
         wanted, through, ..
