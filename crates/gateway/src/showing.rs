@@ -120,6 +120,11 @@ pub trait WatchCache: Send + Sync {
         None
     }
 
+    /// Whether the changes after a revision are about to be forgotten.
+    fn is_urgent(&self, _after: i64) -> bool {
+        false
+    }
+
     /// How many kube-apiservers its watches go to. A replay opens as many at once.
     fn apiservers(&self) -> usize {
         1

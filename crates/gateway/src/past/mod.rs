@@ -14,6 +14,7 @@
 //! watch's start to the present, even after the watch has ended. So a replay opens as few as it can.
 //! journal/past-from-kube-apiserver.md has the figures.
 
+mod pace;
 mod race;
 mod segment;
 mod shares;
@@ -27,6 +28,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::pace::Pace;
 pub use self::race::Race;
 use self::segment::Segment;
 use self::shares::{Share, take_over};
@@ -91,6 +93,7 @@ pub async fn replay(
     let first =
         Vec::from_iter((0..count).map(|nth| Share::new(cut(nth), cut(nth + 1), Instant::now())));
     let readers = Arc::new(Readers {
+        pace: Pace::new(source.apiservers(), through).into(),
         shares: first.clone().into(),
         step: ((through - after) / STEPS).max(1),
         source,
@@ -117,6 +120,7 @@ pub async fn replay(
 /// What the readers of one replay have in common.
 struct Readers {
     source: Arc<dyn WatchCache>,
+    pace: Mutex<Pace>,
     shares: Mutex<Vec<Arc<Mutex<Share>>>>,
     step: i64,
 }
@@ -131,7 +135,7 @@ impl Readers {
         let (mut next, mut segments) = (Some(first), Vec::new());
         while let Some(share) = next {
             let segment = Segment::new(share.clone(), self.step, room);
-            let (end, replay) = segment.read(&*self.source).await;
+            let (end, replay) = segment.read(&*self.source, &self.pace).await;
             let now = Instant::now();
             // Refusals are quick, but say nothing of how fast it reads.
             let (after, speed) = {

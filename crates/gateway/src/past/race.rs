@@ -11,13 +11,16 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::showing::{Replayed, WatchCache};
 
 /// The first watch to bring so many events wins. A healthy one takes some 40 ms over them.
 const WINNING_EVENTS: usize = 512;
-const HEAD_START: Duration = Duration::from_millis(1500);
+/// Only a server that has sent nothing for so long loses its watch to another. At 1.5 s, saturated servers
+/// got several times as many watches, and each brought less.
+const HEAD_START: Duration = Duration::from_secs(3);
+const URGENCY_CHECK: Duration = Duration::from_millis(250);
 /// How long the others may still win once a watch has broken off early, or an urgent one has just been too late.
 const SHORT_GRACE: Duration = Duration::from_millis(100);
 /// The same after any other refusal by the followed server.
@@ -134,8 +137,13 @@ impl Race {
         loop {
             trials.extend(next.map(|open| self.try_out(open, after, reached, &accepted)));
             let now = Instant::now();
-            let is_urgent = (self.0.is_urgent)(after);
-            let head_start = HEAD_START * u32::from(!is_urgent);
+            let is_urgent = self.is_urgent(after);
+            let next_due = async {
+                let is_stalled = || now.elapsed() >= HEAD_START && accepted.load(Relaxed) == 0;
+                while !self.is_urgent(after) && !is_stalled() {
+                    sleep(URGENCY_CHECK).await;
+                }
+            };
             let has_events = !longest.is_empty();
             let giving_up = async {
                 sleep_until(give_up_at?).await;
@@ -146,7 +154,7 @@ impl Race {
                 biased;
                 ended = trials.next() => ended,
                 Some(()) = giving_up => None,
-                () = sleep_until(now + head_start), if !untried.is_empty() => {
+                () = next_due, if !untried.is_empty() && !has_events => {
                     next = self.choose(&mut untried);
                     continue;
                 }
@@ -230,6 +238,10 @@ impl WatchCache for Race {
 
     fn oldest_accepted(&self) -> Option<i64> {
         Some(self.0.oldest_accepted.load(Relaxed))
+    }
+
+    fn is_urgent(&self, after: i64) -> bool {
+        (self.0.is_urgent)(after)
     }
 
     fn apiservers(&self) -> usize {

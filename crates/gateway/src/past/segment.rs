@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Replay;
+use super::pace::Pace;
 use super::shares::Share;
 use crate::showing::{Change, Replayed, WatchCache};
 
@@ -40,8 +41,8 @@ enum End {
     /// With the first change after the segment, if that came before a bookmark.
     Complete(Option<Change>),
     Refused,
-    /// The changes up to this revision are whole.
-    BrokenOff(i64),
+    /// The changes up to this revision are whole, and took this long to come.
+    BrokenOff(i64, Duration),
     Disordered,
 }
 
@@ -62,7 +63,7 @@ impl Segment {
     }
 
     /// Returns the segment's last revision too.
-    pub async fn read(mut self, source: &dyn WatchCache) -> (i64, Replay) {
+    pub async fn read(mut self, source: &dyn WatchCache, pace: &Mutex<Pace>) -> (i64, Replay) {
         let (mut whole, mut fruitless, mut last_hint) = (self.floor, 0, None);
         let mut longest_leap = FIRST_LEAP_REVISIONS;
         while whole <= self.advance(whole) && fruitless < MAX_FRUITLESS_WATCHES {
@@ -93,10 +94,14 @@ impl Segment {
                     self.floor = whole;
                     self.before_hole.extend(self.changes.drain(..));
                 }
-                End::BrokenOff(reached) if reached > whole => {
+                End::BrokenOff(reached, took) if reached > whole => {
+                    let next = pace.lock().next_watch(Instant::now(), took, whole..reached);
+                    if !source.is_urgent(reached) {
+                        sleep_until(next).await;
+                    }
                     (whole, fruitless, last_hint) = (reached, 0, None);
                 }
-                End::BrokenOff(_) => {
+                End::BrokenOff(..) => {
                     fruitless += 1;
                     sleep(RETRY_PAUSE).await;
                 }
@@ -125,10 +130,11 @@ impl Segment {
 
     async fn watch(&mut self, source: &dyn WatchCache, began: i64) -> End {
         let mut watch = source.replay(source.start_for(began), Some(self.advance(began) + 1));
-        let mut whole = began;
+        let (mut whole, mut first) = (began, None);
         self.has_heard_all = false;
         while let Some(replayed) = watch.next().await {
             self.has_heard_all = matches!(replayed, Replayed::Through(_));
+            first.get_or_insert_with(Instant::now);
             match replayed {
                 Replayed::TooOld => return End::Refused,
                 Replayed::Through(revision) if revision >= self.advance(revision) => {
@@ -151,7 +157,7 @@ impl Segment {
         while let Some(partial) = self.changes.pop_back_if(|it| it.version.revision > whole) {
             self.bytes -= partial.version.object.len();
         }
-        End::BrokenOff(whole)
+        End::BrokenOff(whole, first.map_or(Duration::ZERO, |it| it.elapsed()))
     }
 
     fn push(&mut self, change: Change) {

@@ -50,7 +50,7 @@ pub async fn replay_early(
     }
     let resource = sources.admitter.collection().resource();
     tracing::debug!(resource, %after, %through, "replaying early");
-    let apiservers = sources.all_apiservers();
+    let apiservers = sources.all_apiservers(through);
     let replaying = sources.replay(apiservers, after, through, max_bytes);
     replaying.await.map(Early::Replayed)
 }

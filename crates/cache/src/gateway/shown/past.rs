@@ -30,8 +30,8 @@ use crate::gateway::ages::WATCH_CACHE_EVENTS;
 const RETRY: Duration = Duration::from_millis(250);
 /// kube-apiserver replays about this many events in one watch, before it ends that.
 const CHEAP_REPLAY_EVENTS: i64 = 8000;
-/// A change that is further back may be within five seconds of leaving kube-apiserver's watch cache.
-const URGENT_REVISIONS: i64 = WATCH_CACHE_EVENTS as i64 - 15_000;
+/// A change that is further back is within two seconds of leaving the watch cache, at 3,000 a second.
+const URGENT_EVENTS: i64 = WATCH_CACHE_EVENTS as i64 - 6000;
 /// So few replaced versions are fetched in one round, as quickly as a note is read.
 const WORTH_A_NOTE: usize = 32;
 /// A kind's share of the store's changes is judged by so many of the latest revisions.
@@ -225,7 +225,7 @@ impl Sources {
                     return past;
                 }
                 let source = match cost > CHEAP_REPLAY_EVENTS {
-                    true => self.all_apiservers(),
+                    true => self.all_apiservers(through),
                     false => self.archive.clone(),
                 };
                 let is_busy = self.likely_events(through.0 - wanted.0) > CHEAP_REPLAY_EVENTS;
@@ -332,10 +332,20 @@ impl Sources {
         }
     }
 
-    /// The followed kube-apiserver, and those that show the kind alike.
-    pub fn all_apiservers(&self) -> Arc<dyn WatchCache> {
-        let mirror = self.mirror.clone();
-        let is_urgent = move |after| mirror.probed_revision().0 - after > URGENT_REVISIONS;
+    /// The followed kube-apiserver, and those that show the kind alike, for a replay up to `through`.
+    pub fn all_apiservers(&self, through: Revision) -> Arc<dyn WatchCache> {
+        let (mirror, keys) = (self.mirror.clone(), self.keys.clone());
+        let is_urgent = move |after| {
+            // Up to `through`, every revision is taken to be one of this kind's.
+            let (view, older) = (mirror.history().view(), through.0 - after);
+            let begin = through.clamp(view.floor, view.revision());
+            let newer = || {
+                view.events_on(Topic::of_range(&keys), begin, view.revision())
+                    .count()
+            };
+            older + (view.revision().0 - begin.0) > URGENT_EVENTS
+                && older + newer() as i64 > URGENT_EVENTS
+        };
         let all = self
             .long_past
             .as_ref()

@@ -132,6 +132,10 @@ impl WatchCache for Listened {
         self.source.oldest_accepted()
     }
 
+    fn is_urgent(&self, after: i64) -> bool {
+        self.source.is_urgent(after)
+    }
+
     fn apiservers(&self) -> usize {
         self.source.apiservers()
     }

@@ -46,7 +46,8 @@ pub async fn give(
             Part::State => LONGEST_LIST,
         };
         let sickening = async {
-            while !is_sick() {
+            // Once kube-apiserver has forgotten the rest, another cache could only stall etcd for it again.
+            while !is_sick() || shown.reach.borrow().gap_version_bytes.is_some() {
                 sleep(SICKNESS_CHECK).await;
             }
         };
