@@ -38,7 +38,7 @@ A cache gives from the kind's own history, which holds only what it would serve 
 
 - **No lost history.** Both sides follow [the rule for transfers](read-once.md). A cache that has seen its store replaced takes nothing.
 - **The same form.** Both name kube-apiserver's release and gates, our release, and the kind's prefix and version. A kind with a conversion webhook, services that depend on a flag, and hidden gates have no such name.
-- **The same definition.** A history passes no change of its CRD. The giver's has reached a probe made after the request, and the taker's must reach the same revisions to use the data.
+- **The same definition.** A history passes no change of its CRD. Both histories hold the revision of the state, or that at which the past ends.
 - **Rights.** The request goes through the gateway's own check, as a list and as a watch of all namespaces.
 - **A peer's refusal ends nothing.** Only kube-apiserver and etcd can show that a past is gone.
 - **A list after a move to another kube-apiserver is never taken from a peer,** since it is there to compare forms.
@@ -47,7 +47,7 @@ A wrong form in one cache can now reach the next one that starts. A restart of a
 
 ## A slow or dead reader
 
-The reader holds a request while it works, so its silence says nothing. A killed one resets the connection. A frozen one misses HTTP/2's pings for 1.5 s. One that calls itself sick releases those who wait.
+The reader holds a request while it works, so its silence says nothing. A killed one resets the connection. A frozen one misses HTTP/2's pings for 1.5 s. One that calls itself sick during its replay releases those who wait.
 Each time, one taker takes the key over and the rest wait for that. We set no deadline by the expected speed: a slow replay usually means saturated kube-apiservers, and a second one would slow them further.
 
 ## Getting the past sooner
@@ -55,9 +55,39 @@ Each time, one taker takes the key over and the rest wait for that. We set no de
 | Change | What it removes |
 | --- | --- |
 | Replaced versions are read from etcd during the replay, 3,072 keys at a time | The second step, but for its last batch |
-| The note records the oldest bookmark that a client may hold, and the first replay reaches back to it | The second round |
+| The note records the oldest bookmark that a client may hold, and the first replay reaches back to that | The second round |
 | The note vouches for replaced versions too | A fetch for each write that changed a label or a field |
-| Watches within 15,000 revisions of a full watch cache's end go to all kube-apiservers, and the first with 512 events wins. Others go to a second server after 1.5 s | The lost third. Its four watches had each waited 1 s for one busy server, and then 4 s for another |
-| The pacing of watches is gone | No run had shown its gain, and it could only delay the oldest watch |
-| If over a fiftieth of a kind would be fetched, and over 1,000 versions, the kind is listed first | All fetches but those of versions that were overwritten since |
-| A sick cache sends away reads that it has held for 1 s | Up to 25 s for the nodes that had reached it |
+| A watch within 6,000 events of a full watch cache's end goes to all kube-apiservers, and the first with 512 events wins. Any other goes to a second server after 3 s of silence | The lost third. Its four watches had each waited 1 s for one busy server, and then 4 s for another |
+| A giver does not wait for its own kind to be fresh, since the past is as good | 3 and 5 s in two storms |
+| A sick cache sends away reads that it has held for 1 s | The slow cache's tail: the p99 was 1.7 s after the median, where it had been 10 |
+
+## When the replay falls short
+
+After 30 s at 3,000 writes a second the margin is about a second, so a miss has to be cheap.
+
+- What was read before a watch was overtaken is kept. If etcd names those changes, only the hole is fetched.
+- The fetches of a long past go to whichever kube-apiserver has the fewest under way, 96 at once. They were 32 at one.
+- If over a tenth of a kind would be fetched, it is listed first. That leaves only the versions that were overwritten since.
+- A reader that has reached the gap keeps its takers even if it is sick, and no gap is read from over 150,000 revisions away. At 20,000 nodes that means 410 at once.
+
+## What was measured
+
+| | 0.7.0 | With peers | How |
+| --- | --- | --- | --- |
+| Lists and fetches at kube-apiserver, after all caches and kube-apiservers missed 5,400 writes to 20,000 pods | 16,061 | 8,563 | `compat/bench nodes -restart all -outage 15s`, three caches, def8045b, one run each |
+| Objects that it listed or replayed then | 324,751 | 150,867 | The same |
+| Lists of a kind, and replays of pods, beside a running cache | One each | None | `TestGatewayBesideARunningCacheNeedsNeitherAListNorAReplay` |
+
+That machine was at a load of 300, so its times say nothing. One of the three caches was refused by the reader, which had yet to read kube-apiserver's client authorities, and fetched for itself.
+The changes were not timed one by one.
+
+## What failed
+
+Our first version was **worse than 0.7.0 at full size**: after 30 s away the nodes were fresh after 141 s, and after 20 s away they took as long as before. Four of our own choices did that.
+
+| Choice | What happened | Now |
+| --- | --- | --- |
+| We raced every watch within 15,000 *revisions* of the end, gave the others a second server after 1.5 s, and removed the pacing, whose gain no run had shown | Leases are revisions too, and a lost watch costs its server as much as a won one. kube-apiservers counted 3.6 million objects against 1.3, and the replay brought 6,500 events a second | The kind's own events count, and the pacing is back |
+| We listed a kind rather than fetch over a fiftieth of it | The list took 80 s at a saturated server, and all caches waited for it | A tenth |
+| A sick reader released its takers at any stage | It was sick because the kind had stalled. The next reader read the gap again, and writes waited 10 s | Only during the replay |
+| The first replay went back a sixteenth further than the note | It began beyond the end of the watch cache, and chased that end with ever longer leaps | The oldest bookmark, at most 101,000 revisions, and leaps that only double |

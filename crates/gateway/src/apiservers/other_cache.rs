@@ -25,7 +25,7 @@ const SERVER_NAME: &str = "kubernetes.default.svc";
 /// In a storm the handshake waits among those of a fleet. But kube-apiserver goes on forgetting the past.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// For so long after a failed dial, no other kind waits for that cache.
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(10);
 /// The other cache holds a request while it gets the answer itself, so only pings show that it has frozen.
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 const PING_TIMEOUT: Duration = Duration::from_millis(1500);

@@ -76,6 +76,12 @@ impl Gateway {
         // In a storm, the clients' threads would keep it waiting behind those who need its answer.
         peer.connection.move_to(threads::apart());
 
+        let meter = self.new_meter(visit, Some(&user));
+        visit.meter = Some(meter.clone());
+        let (_, seat) = self.flow_control.admit(&user, list, meter.clone());
+        if let Some(seat) = &seat {
+            seat.take().await?;
+        }
         // Like a client's read, this puts the kind in use, and a list ends the delay of the first one.
         let route = match request.uri.query() {
             None => None,
@@ -95,12 +101,6 @@ impl Gateway {
         let (kind, waits) = (list.kind(), route.is_some());
         let giving = self.memory.give_to_peer(&kind, waits, &request.headers);
         let response = giving.await.map_err(Refusal::RetryLater)?;
-        let meter = self.new_meter(visit, Some(&user));
-        visit.meter = Some(meter.clone());
-        let (_, seat) = self.flow_control.admit(&user, list, meter.clone());
-        if let Some(seat) = &seat {
-            seat.take().await?;
-        }
         meter.answered(StatusCode::OK.as_u16(), None);
         let count = move |bytes| {
             _ = &seat;
