@@ -7,6 +7,7 @@ metadata.namespace, which is always forwarded. It then watches from memory.
   rolled-back: the second kube-apiserver loses the gate again.
   superseded:  both move on to a third set of gates, which shows stateful sets as the first did. 0.7.0 relists here.
   completed:   the upgrade goes through, but the old kube-apiserver has crashed once in the middle, and come back as it was.
+  restarted-cache: as the first, with a canary of 1.37. The cache is restarted, and the informer lists PAUSE seconds (0) after it is ready.
 CONTROL=1 leaves out the page size, so that the list comes from memory.
 """
 
@@ -18,9 +19,12 @@ OLD, CANARY = "MaxUnavailableStatefulSet=false", "MaxUnavailableStatefulSet=true
 THIRD = OLD + ",ContextualLogging=false"
 
 
-def rolled_back(rig, last=OLD):
+def rolled_back(rig, last=OLD, fault=None):
     def api(node, gates):
-        process = rig.spawn("api", *rig.api_argv(APIS[node]), f"--feature-gates={gates}")
+        argv = rig.api_argv(APIS[node])
+        if fault == "cache" and gates == CANARY:
+            argv[0] = TOOLS / "kubernetes-1.37/kube-apiserver"
+        process = rig.spawn("api", *argv, f"--feature-gates={gates}")
         rig.wait_ready("api", process, lambda: rig.call(APIS[node], "/readyz"))
         return process
 
@@ -46,6 +50,11 @@ def rolled_back(rig, last=OLD):
         apis[0] = api(0, OLD)
         time.sleep(5)
     final = form(rig.call(APIS[last == CANARY], SETS))
+
+    if fault == "cache":
+        rig.kill(rig.cache)
+        rig.start_cache()
+        time.sleep(float(os.environ.get("PAUSE", "0")))
 
     # Of several informers, this is one whose list went to the build that will go.
     for _ in range(20):
@@ -85,4 +94,8 @@ def completed(rig):
     return rolled_back(rig, CANARY)
 
 
-main(rolled_back, superseded, completed)
+def restarted_cache(rig):
+    return rolled_back(rig, fault="cache")
+
+
+main(rolled_back, superseded, completed, restarted_cache)

@@ -152,9 +152,9 @@ func TestGatewayHasInformersListAgainOnlyIfKubeAPIServerComesBackWithOtherGatesO
 		assert.Equal(t, round.expected, z.outcomeOf(round.kind, z.open(resume)), round.name)
 	}
 	// No second 410 follows when the leases of the earlier caches end.
-	open := z.open(z.listedAt(sets))
+	open := z.open(z.listedAt(csiDrivers))
 	time.Sleep(10 * time.Second)
-	assert.Equal(t, "MODIFIED", z.outcomeOf(sets, open))
+	assert.Equal(t, "MODIFIED", z.outcomeOf(csiDrivers, open))
 }
 
 // The end of other defaults ends the kind's history, and it is a read that wakes the kind to notice that.

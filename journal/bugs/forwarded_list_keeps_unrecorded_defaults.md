@@ -9,9 +9,9 @@ Status: fixed.
 
 **Cause.** Defaults entered the record only when a kind was followed with them, but lists were forwarded to every ready kube-apiserver. So that build's end was no removal.
 
-**Fix.** A list or watch is forwarded to a build of the record, while one is ready. If another answers all the same, the cache holds its defaults for as long as it stays ready.
+**Fix.** A list or watch is forwarded to a build of the record, while one is ready. A starting cache holds such a read for up to 3 s to find out which those are. If another answers all the same, the cache holds its defaults for as long as it stays ready.
 Holding those of every ready process would be simpler. But then each restart of a canary that nobody has read from would make the fleet relist.
 
-**What is left.** A cache looks once a second, from 5 s after its start. It misses a build that answers such a read and ends before the next look, and builds that share one address.
+**What is left.** If no recorded build answers, the other is recorded only after its answer. The cache misses one that ends in that moment, and builds that share one address.
 
 **Test.** `TestGatewayForwardsListsToTheRecordedBuildWhileOneIsReady`, `TestGatewayRecordsEveryBuildThatHasAnsweredAForwardedList` and `bugs/scripts/forwarded_list_keeps_unrecorded_defaults.py`.

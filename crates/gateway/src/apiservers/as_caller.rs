@@ -139,7 +139,7 @@ impl AsCaller<'_> {
                         && sent.response.status().is_success()
                         && !server.has_recorded_defaults.load(Relaxed)
                     {
-                        server.has_fed_informer.store(true, Relaxed);
+                        server.has_fed_informer.notify_one();
                     }
                     return self.screen(server, sent).await;
                 }

@@ -183,6 +183,15 @@ impl ApiServers {
         Wire::new(response).event().await.map(drop)
     }
 
+    /// Waits until a starting cache knows which of the ready servers have recorded defaults, or has given up.
+    pub async fn await_names(&self) {
+        if self.servers.len() > 1 && !self.is_api_only() {
+            for server in self.servers.iter().filter(|it| it.is_ready.load(Relaxed)) {
+                server.was_named.cancelled().await;
+            }
+        }
+    }
+
     /// Whether every server failed its last check.
     pub fn is_none_ready(&self) -> bool {
         !(self.servers.iter()).any(|server| server.is_ready.load(Relaxed))

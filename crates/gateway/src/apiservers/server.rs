@@ -64,8 +64,10 @@ pub struct Server {
     pub is_ready: AtomicBool,
     /// Whether it was lately found to have defaults that are in the store's record.
     pub has_recorded_defaults: AtomicBool,
-    /// Whether it has answered an informer's read without that, since its defaults were last looked at.
-    pub has_fed_informer: AtomicBool,
+    /// Cancelled once that has first been looked at.
+    pub was_named: CancellationToken,
+    /// Notified when it has answered an informer's read without that.
+    pub has_fed_informer: Notify,
     /// Whether its latest check got no answer at all. One that is only busy, or waits for etcd, gives some.
     pub(super) is_silent: watch::Sender<bool>,
     pub(super) reach: Mutex<Reach>,
@@ -237,7 +239,8 @@ impl Server {
             reached: Mutex::default(),
             has_dialed: Notify::new(),
             has_recorded_defaults: false.into(),
-            has_fed_informer: false.into(),
+            was_named: CancellationToken::new(),
+            has_fed_informer: Notify::new(),
             processes_met: AtomicUsize::new(0),
             pools: Default::default(),
             exclusive: Mutex::default(),

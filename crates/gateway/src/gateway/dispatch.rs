@@ -192,6 +192,9 @@ impl Gateway {
         }
         // A read that memory is too slow for must not wait for the store after all.
         if turn.is_none() {
+            if unchanged.feeds_informer {
+                Box::pin(self.servers.await_names()).await;
+            }
             self.resume_points.prepare_list(visit).await;
             if rewritten.is_none() && watch.is_none() && !names_revision(visit) {
                 rewritten = Box::pin(self.resume_points.avoid_refused_revision(request)).await;

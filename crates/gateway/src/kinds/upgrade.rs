@@ -12,7 +12,7 @@ use tidemark_kube::Definition;
 use tidemark_net::next_beat;
 use tidemark_net::threads::run_pooled;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::Shared;
 use super::defaults::{minor_in, release_in};
@@ -26,8 +26,8 @@ use crate::floor::defaults_in;
 use crate::memory::current_state;
 use crate::{Kind, List, Recording, State};
 
-/// A cache that has just started has better things to ask.
-const NAMING_DELAY: Duration = Duration::from_secs(5);
+/// How long after the cache's start forwarded reads wait for the first names.
+const FIRST_NAMES_PATIENCE: Duration = Duration::from_secs(3);
 const NAMING_INTERVAL: Duration = Duration::from_secs(1);
 const NAMING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Between two notes of a kind while several builds run, besides so many times as long as the last one took.
@@ -43,36 +43,46 @@ pub async fn keep_naming(shared: &Shared) {
     let servers = Vec::from_iter(shared.servers.all());
     if servers.len() > 1 {
         let each = servers.into_iter().map(|it| keep_naming_one(shared, it));
-        join_all(Vec::from_iter(each)).await;
+        let giving_up = async {
+            sleep(FIRST_NAMES_PATIENCE).await;
+            shared.servers.all().for_each(|it| it.was_named.cancel());
+        };
+        tokio::join!(join_all(Vec::from_iter(each)), giving_up);
     }
 }
 
 /// It also holds unrecorded defaults that an informer has been given after all, so that their end is a removal.
 async fn keep_naming_one(shared: &Shared, server: &Server) -> Infallible {
-    let ask = async || {
-        server.is_ready.load(Relaxed).then_some(())?;
+    let ask = async |must_be_recorded: bool| {
         let process = Pinned::to(&shared.servers, server).await.ok()?;
         let name = shared.defaults.of(&process).await.ok()?;
-        let is_recorded = defaults_in(&*shared.memory.last_state()?).contains(&name);
+        let is_recorded = defaults_in(&*current_state(&*shared.memory).await).contains(&name);
         // Under another cluster's prefix, they would end that cluster's watches.
-        let must_hold = !is_recorded
-            && server.has_fed_informer.load(Relaxed)
-            && shares_prefix(shared).await.ok()?;
-        server.has_fed_informer.store(false, Relaxed);
+        let must_hold = must_be_recorded && !is_recorded && shares_prefix(shared).await.ok()?;
         Some((name, is_recorded, must_hold))
     };
     let mut held: Option<(String, watch::Receiver<Recording>)> = None;
-    sleep(NAMING_DELAY).await;
+    let (mut reports, mut has_fed_informer) = (shared.servers.reports.subscribe(), false);
     loop {
-        let found = timeout(NAMING_TIMEOUT, ask()).await.ok().flatten();
+        let found = match server.is_ready.load(Relaxed) {
+            true => (timeout(NAMING_TIMEOUT, ask(has_fed_informer)).await).unwrap_or(None),
+            false => None,
+        };
+        has_fed_informer &= found.is_none();
         (server.has_recorded_defaults).store(matches!(found, Some((_, true, _))), Relaxed);
+        if found.is_some() {
+            server.was_named.cancel();
+        }
         let name = found.as_ref().map(|(name, ..)| name);
         held.take_if(|(held, hold)| Some(&*held) != name && *hold.borrow() != Recording::Pending);
         if let Some((name, _, true)) = found {
             let hold = shared.memory.hold_defaults(&name);
             held = Some((name, hold));
         }
-        sleep_until(next_beat(NAMING_INTERVAL)).await;
+        tokio::select! {
+            () = server.has_fed_informer.notified() => has_fed_informer = true,
+            _ = timeout_at(next_beat(NAMING_INTERVAL), reports.changed()) => {}
+        }
     }
 }
 

@@ -355,6 +355,8 @@ async fn a_kind_is_passed_on_while_the_store_will_not_record_its_defaults() {
 #[tokio::test]
 async fn a_kind_that_moves_to_other_defaults_ends_its_watches_cleanly_and_lets_go_of_the_old() {
     let world = World::new(2);
+    // It answers only once it has the new release, since a process is asked for that just once.
+    world.script.lock().frozen = world.servers[1].url.clone();
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
     let watch = get(&gateway, &ann, "/api/v1/pods?watch=1", &[]).await;
     assert_eq!(source(&watch), "memory");
