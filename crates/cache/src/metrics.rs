@@ -229,6 +229,11 @@ impl Collector for Exporter {
                 &mirror.keys_from_peers,
             ),
             (
+                "keys_from_store",
+                "Keys of initial syncs that it read upstream.",
+                &mirror.keys_from_store,
+            ),
+            (
                 "peer_received_bytes",
                 "Copies and older events received from other caches.",
                 &mirror.received_from_peers,

@@ -25,6 +25,8 @@ pub struct Metrics {
     pub feed_moves: Counter,
     /// Keys of its copies that other caches have sent.
     pub keys_from_peers: Counter,
+    /// Those that it has read upstream, even if another cache sent them first.
+    pub keys_from_store: Counter,
     /// Bytes of copies and of older events that other caches have sent.
     pub received_from_peers: Counter,
     /// The same that it has sent them.
@@ -46,6 +48,7 @@ impl Default for Metrics {
             old_states: Counter::default(),
             feed_moves: Counter::default(),
             keys_from_peers: Counter::default(),
+            keys_from_store: Counter::default(),
             received_from_peers: Counter::default(),
             sent_to_peers: Counter::default(),
             wrong_copies: Counter::default(),

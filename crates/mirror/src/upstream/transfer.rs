@@ -30,6 +30,7 @@ impl Mirror {
         let mut transfer = Transfer::begin(upstream).await?;
         (upstream.proof.pass(Wants::Window).await).map_err(NotProvided::because)?;
         upstream.members.await_comparison().await;
+        upstream.restores.checked_verdict().await;
         let first = self.first_revision();
         transfer.provenance = Provenance {
             floor: if first > Revision(1) { first.0 } else { 0 },
@@ -107,6 +108,8 @@ impl Transfer {
     pub(super) async fn accept_all(&self, givers: &[Provenance]) -> Result<(), NotProvided> {
         let upstream = &self.upstream;
         upstream.await_new_probe().await;
+        // A busy etcd is slow to be read on a new connection, which is no reason to discard anything.
+        while upstream.restores.checked_verdict().await == Verdict::Unchecked {}
         let now = present_provenance(upstream)?;
         self.check()?;
         for theirs in givers {

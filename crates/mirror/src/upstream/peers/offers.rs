@@ -42,7 +42,7 @@ const READING_PAUSE: Duration = Duration::from_millis(25);
 /// For so long, a reading admits the tokens in it.
 const READING_LIFETIME: Duration = Duration::from_secs(5);
 /// How often a cache looks whether its store has become large, or its certificate has changed.
-const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// How often it checks that its offer is still there, or tries again to write it.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 

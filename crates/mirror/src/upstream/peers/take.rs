@@ -104,8 +104,15 @@ impl Taking {
             return Ok(false);
         };
         transfer.accept_all(&givers).await?;
-        let keys = self.attempt.upstream.metrics.keys_from_peers.get();
-        tracing::info!(caches = givers.len(), keys, "took keys from other caches");
+        let metrics = &self.attempt.upstream.metrics;
+        let [keys, from_etcd] =
+            [&metrics.keys_from_peers, &metrics.keys_from_store].map(|it| it.get());
+        tracing::info!(
+            caches = givers.len(),
+            keys,
+            from_etcd,
+            "took keys from other caches"
+        );
         Ok(true)
     }
 

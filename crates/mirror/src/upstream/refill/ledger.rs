@@ -17,6 +17,11 @@ const PATIENCE: Duration = Duration::from_millis(750);
 /// brings about twice as much.
 const USUAL_PACE: f64 = 50e6;
 
+/// So many streams fill etcd's links. More would only queue before probes, feeds and kube-apiserver's reads.
+const STREAMS_OF_ALL_CACHES: usize = 12;
+/// One reads while the other's page is decoded.
+const FEWEST_STREAMS: usize = 2;
+
 /// Tells caches apart. Of two that read the same keys, the one with the lower rank goes on.
 pub type Rank = u64;
 
@@ -116,7 +121,9 @@ impl Ledger {
         is_preferred: impl Fn(usize) -> bool,
     ) -> Option<KeyRange> {
         self.claims.remove(&reader);
-        if !self.is_cut || self.has_to_rest(reader) {
+        let has_its_share =
+            reader.peer.is_none() && self.own_claims().count() >= self.most_streams();
+        if !self.is_cut || self.has_to_rest(reader) || has_its_share {
             return None;
         }
         let first_part = (self.offset * self.part_count as f64) as usize;
@@ -152,6 +159,13 @@ impl Ledger {
         let rest = (self.missing_in(&claimed)).find_map(|it| first_outside(&it, &taken))?;
         self.claims.insert(reader, rest.clone());
         Some(rest)
+    }
+
+    /// Caches that read the origin together divide the streams among them.
+    fn most_streams(&self) -> usize {
+        let is_reading = |peer: &&Peer| !peer.is_slow && !peer.is_whole;
+        let caches = 1 + self.peers.values().filter(is_reading).count();
+        STREAMS_OF_ALL_CACHES.div_ceil(caches).max(FEWEST_STREAMS)
     }
 
     /// The origin is spared for as long as a peer with a whole copy delivers.

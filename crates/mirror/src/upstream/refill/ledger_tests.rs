@@ -125,3 +125,16 @@ fn a_whole_peer_spares_the_origin_until_it_stalls() {
     wait(&mut ledger, 50);
     assert_eq!(claim(&mut ledger, ORIGIN), Some(range("a..d")));
 }
+
+#[test]
+fn caches_that_start_together_divide_the_streams_from_the_origin_among_them() {
+    for (peers, streams) in [(0, 12), (2, 4), (5, 2), (20, 2)] {
+        let mut ledger = Ledger::new(range("a.."));
+        ledger.cut(&Vec::from_iter(
+            (b'b'..=b'z').map(|it| Bytes::from(vec![it])),
+        ));
+        (1..=peers).for_each(|rank| ledger.note_promises(rank, Vec::new()));
+        let claims = (0..20).filter_map(|number| claim(&mut ledger, Reader { number, ..ORIGIN }));
+        assert_eq!(claims.count(), streams);
+    }
+}

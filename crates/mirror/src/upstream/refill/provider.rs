@@ -144,6 +144,7 @@ impl Attempt {
             let piece = provider.first_piece(&rest).await?;
             pass_on(&piece);
             if reader.peer.is_none() {
+                (self.upstream.metrics.keys_from_store).inc_by(piece.records.len() as u64);
                 let (bytes, took) = (weight_of(&piece.records), began.elapsed());
                 self.ledger
                     .send_modify(|it| it.note_page_from_origin(bytes, took));
