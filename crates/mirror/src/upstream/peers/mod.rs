@@ -34,7 +34,7 @@ pub use self::share::Share;
 pub use self::take::Taking;
 use super::Upstream;
 use super::refill::Rank;
-use crate::{Mirror, Peers};
+use crate::{Era, Mirror, Peers};
 
 /// How the other caches reach this one, and it them.
 #[derive(Clone)]
@@ -67,6 +67,8 @@ pub struct PeerCaches {
     greeted: CancellationToken,
     /// Set for good once a copy from them has been wrong.
     are_distrusted: AtomicBool,
+    /// Up to where that copy was served, until the next one is.
+    pub wrong_through: Mutex<Option<(Era, Revision)>>,
 }
 
 #[derive(Clone)]
