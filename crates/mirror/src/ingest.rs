@@ -9,10 +9,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::stream::{BoxStream, Peekable};
 use futures::{FutureExt, StreamExt};
 use tidemark_history::{History, Revision};
-use tidemark_replica::Doubts;
 use tokio::time::{Instant, Interval, MissedTickBehavior, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::Mirror;
 use crate::barrier::{Holding, Probed};
 use crate::change::Change;
 use crate::index::{Event, Index, group_of};
@@ -26,7 +26,6 @@ use crate::upstream::{
     Backfill, Batch, Compacted, Copy, Found, Past, Upstream, audit_copy, intake,
 };
 use crate::window_clock::WindowClock;
-use crate::{Era, Mirror};
 
 /// A mirror that is catching up publishes at least this often, and lets other tasks run.
 const MAX_UNPUBLISHED_EVENTS: usize = 512;
@@ -255,7 +254,8 @@ impl<'a> Ingest<'a> {
                 is_right = when_present(self.audit.as_mut()) => {
                     self.audit = None;
                     if !is_right.expect("a check does not panic") {
-                        self.reject_copy();
+                        self.is_wrong = true;
+                        self.upstream.reject_peers_copy(self.start.era, self.through);
                         return Input::Overtaken;
                     }
                 }
@@ -269,23 +269,6 @@ impl<'a> Ingest<'a> {
                 }
             }
         }
-    }
-
-    /// Has the next copy come from the store alone, and no client resume from what this one has served.
-    fn reject_copy(&mut self) {
-        self.is_wrong = true;
-        self.upstream.metrics.wrong_copies.inc();
-        self.upstream.peers.distrust();
-        *self.upstream.peers.wrong_through.lock() = Some((self.start.era, self.through));
-        self.refuse_resumes_before(self.start.era, self.through);
-    }
-
-    fn refuse_resumes_before(&self, era: Era, floor: Revision) {
-        let doubts = Doubts {
-            floor: floor.0,
-            ..Doubts::default()
-        };
-        self.upstream.restores.inherit(era, doubts);
     }
 
     /// The copy, if it is whole now. One that may have parts of another history is begun again.
@@ -346,10 +329,6 @@ impl<'a> Ingest<'a> {
         (copy.index.era, copy.index.may_put_off) = (self.start.era, true);
         (self.phase, self.refill) = (course.phase, None);
         self.upstream.metrics.refills.inc();
-        if let Some((era, wrong)) = self.upstream.peers.wrong_through.lock().take() {
-            // On an idle store, that revision is also the one of the new copy's lists.
-            self.refuse_resumes_before(era, self.through.min(wrong + 1));
-        }
         if copy.is_from_peers {
             let (upstream, took) = (self.upstream.clone(), self.began.elapsed());
             let checking = audit_copy(upstream, self.start, self.through, took);

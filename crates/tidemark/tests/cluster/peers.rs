@@ -3,7 +3,7 @@
 
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use futures::FutureExt;
 use http_body_util::BodyExt;
@@ -26,8 +26,8 @@ const WRONG_COPIES: &str = "tidemark_cache_wrong_peer_copies_total";
 #[derive(Clone, Default)]
 struct FakeEtcd {
     has_users: bool,
-    /// It never answers a request for a page of values.
-    holds_pages: bool,
+    /// While this is set, a request for a page of values is never answered.
+    holds_pages: Arc<AtomicBool>,
     /// It leaves this pod out of those pages.
     hidden_pod: Option<&'static str>,
     pages_asked_for: Arc<AtomicUsize>,
@@ -72,7 +72,7 @@ impl FakeEtcd {
             && !request.keys_only
             && request.revision == 0;
         self.pages_asked_for.fetch_add(is_page.into(), SeqCst);
-        if is_page && self.holds_pages {
+        if is_page && self.holds_pages.load(SeqCst) {
             std::future::pending::<()>().await;
         }
         let hidden = self.hidden_pod.filter(|_| is_page).map(pod_key);
@@ -121,7 +121,7 @@ async fn count_offers(cluster: &Cluster) -> usize {
 /// With this, a cache can get its copy only from another, however slow the machine is.
 fn withholding() -> FakeEtcd {
     FakeEtcd {
-        holds_pages: true,
+        holds_pages: Arc::new(true.into()),
         ..FakeEtcd::default()
     }
 }
@@ -223,13 +223,29 @@ async fn a_wrong_copy_from_another_cache_is_found_and_replaced() {
     })
     .await;
     assert!(taker.log().contains("pod-150"), "{}", taker.log());
-    // It now waits for etcd, and neither serves that copy nor takes it again.
-    let asked = withheld.pages_asked_for.load(SeqCst);
-    until("a page", async || {
-        withheld.pages_asked_for.load(SeqCst) > asked
+    withheld.holds_pages.store(false, SeqCst);
+    until("the next copy", async || {
+        taker.metric("tidemark_cache_refills_total").await == 2.0
     })
     .await;
-    assert!(!taker.is_ready().await);
+    taker.ready().await;
+
+    // Nobody else writes, so a client of the wrong copy holds the revision at which it was rejected.
+    let log = taker.log();
+    let (_, filled) = log.split_once("filled revision=").unwrap();
+    let wrong: i64 = filled.split(' ').next().unwrap().parse().unwrap();
+    let resume = async |revision| {
+        (taker
+            .http()
+            .watch(&format!("{PODS}?watch=true&resourceVersion={revision}")))
+        .await
+    };
+    assert_eq!(resume(wrong).await.next().await["object"]["code"], 410);
+    let list = eventually("a later revision", async || {
+        Some(taker.http().json(PODS).await).filter(|it| revision_of(it) > wrong)
+    })
+    .await;
+    assert_eq!(list["items"].as_array().unwrap().len(), POD_COUNT);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -270,9 +270,16 @@ impl Call {
         let (mirror, after) = (&self.mirror, Revision(after).min(self.revision));
         if fetch_after > 0 {
             let floor = || mirror.history().view().floor;
+            let reporting = async {
+                while let Some(reached) = Some(floor()).filter(|it| *it > after) {
+                    self.send(Content::Floor(reached.0)).await?;
+                    mirror.history().wait_until(|it| it.floor < reached).await;
+                }
+                Ok(())
+            };
             tokio::select! {
                 biased;
-                _ = mirror.history().wait_until(|it| it.floor <= after) => {}
+                reported = reporting => reported?,
                 () = mirror.reach.extend_to(Revision(fetch_after), floor) => {}
             }
         }

@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use tidemark_history::Revision;
 use tidemark_net::Dialer;
 use tidemark_proto::tidemark::v1::Offer;
+use tidemark_replica::Doubts;
 use tokio_util::sync::CancellationToken;
 
 pub use self::audit::audit_copy;
@@ -67,8 +68,6 @@ pub struct PeerCaches {
     greeted: CancellationToken,
     /// Set for good once a copy from them has been wrong.
     are_distrusted: AtomicBool,
-    /// Up to where that copy was served, until the next one is.
-    pub wrong_through: Mutex<Option<(Era, Revision)>>,
 }
 
 #[derive(Clone)]
@@ -78,15 +77,22 @@ struct Contact {
     floor: Option<Revision>,
 }
 
-impl PeerCaches {
-    /// Takes nothing from other caches any more.
-    pub fn distrust(&self) {
-        self.are_distrusted.store(true, Relaxed);
-        self.contacts.lock().clear();
-    }
-}
-
 impl Upstream {
+    /// Takes nothing from other caches any more, and resumes nobody from what their copy has served,
+    /// which was up to `through`.
+    pub fn reject_peers_copy(&self, era: Era, through: Revision) {
+        self.metrics.wrong_copies.inc();
+        self.peers.are_distrusted.store(true, Relaxed);
+        self.peers.contacts.lock().clear();
+        let doubts = Doubts {
+            floor: through.0 + 1,
+            ..Doubts::default()
+        };
+        self.restores.inherit(era, doubts);
+        // New lists need a revision that is not refused, also on an idle store.
+        self.peers.offers.write_again();
+    }
+
     /// Whether it notes in etcd where to cut a copy. Caches that share one would otherwise each survey all keys.
     pub fn keeps_cuts(&self) -> bool {
         self.settings.is_copy_awaited || self.peers.offers.was_written()

@@ -24,6 +24,7 @@ use tidemark_proto::etcdserverpb::{
     AuthStatusRequest, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest,
 };
 use tidemark_proto::tidemark::v1::Offer;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::Channel;
 
@@ -54,6 +55,10 @@ pub struct Offers {
     /// When etcd last said that it has no users.
     lacked_users: tokio::sync::Mutex<Option<Instant>>,
     written: Mutex<Option<Offer>>,
+    /// Asks for a write of the offer, whatever etcd holds.
+    rewrite: Notify,
+    /// Told of each caller that was not known, so that a starting cache calls it back at once.
+    pub newcomer: Notify,
 }
 
 #[derive(Clone)]
@@ -91,6 +96,11 @@ async fn call<T, F: Future<Output = tonic::Result<tonic::Response<T>>>>(
 impl Offers {
     pub fn was_written(&self) -> bool {
         self.written.lock().is_some()
+    }
+
+    /// Has the store make a new revision.
+    pub fn write_again(&self) {
+        self.rewrite.notify_one();
     }
 
     /// All offers, its own among them, as of a moment after this call.
@@ -138,8 +148,11 @@ impl Offers {
                 && it.continuity == upstream.members.continuity()
                 && is_among(&it.offers)
         });
-        if !is_known && !is_among(&self.read(upstream).await?) {
-            return Ok(false);
+        if !is_known {
+            if !is_among(&self.read(upstream).await?) {
+                return Ok(false);
+            }
+            self.newcomer.notify_one();
         }
         self.check_lack_of_users(upstream).await.map(|()| true)
     }
@@ -228,7 +241,16 @@ pub async fn keep_offered(upstream: Arc<Upstream>) -> anyhow::Error {
     let (offers, mut has_warned) = (&upstream.peers.offers, false);
     let mut tried: Option<(Instant, Bytes)> = None;
     loop {
-        sleep(REVIEW_INTERVAL).await;
+        if timeout(REVIEW_INTERVAL, offers.rewrite.notified())
+            .await
+            .is_ok()
+        {
+            while let Some(port) = upstream.peer_port()
+                && offers.write(&upstream, port, &[]).await.is_err()
+            {
+                sleep(REVIEW_INTERVAL).await;
+            }
+        }
         let view = upstream.history.view();
         let is_worth_it = view.has_state
             && (view.head.bytes() >= LARGE_STORE_BYTES

@@ -24,7 +24,7 @@ use crate::upstream::{Transfer, Upstream};
 const LONG_PAST_REVISIONS: i64 = 10_000;
 /// For one segment from a window.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// For one that the giver has to fetch. It outlasts a few of etcd's passes.
+/// For each step of a giver that has to fetch it. It outlasts one of etcd's longest passes.
 const FETCH_PATIENCE: Duration = Duration::from_secs(4);
 
 /// The connections of one backfill.
@@ -100,17 +100,23 @@ impl PastGiver {
         } else {
             0
         };
+        let patience = match self.has_to_fetch {
+            true => FETCH_PATIENCE,
+            false => PATIENCE,
+        };
+        let transfer = timeout(patience, Transfer::begin(upstream)).await??;
+        let opening = (self.link).call(&transfer, |mut client| async move {
+            client.changes(request).await
+        });
+        let (mut answer, mut floor) = (opening.await?, through.max(after + 1));
+        while floor > after {
+            floor = match timeout(patience, answer.next()).await?? {
+                Some(Content::Floor(floor)) => Revision(floor),
+                Some(_) => bail!("it sent no floor"),
+                None => bail!(NotProvided::Gone(floor)),
+            };
+        }
         let reading = async {
-            let transfer = Transfer::begin(upstream).await?;
-            let opening = (self.link).call(&transfer, |mut client| async move {
-                client.changes(request).await
-            });
-            let mut answer = opening.await?;
-            match answer.next().await? {
-                Some(Content::Floor(floor)) if floor <= after.0 => {}
-                Some(Content::Floor(floor)) => bail!(NotProvided::Gone(Revision(floor))),
-                _ => bail!("it sent no floor"),
-            }
             while let Some(content) = answer.next().await? {
                 let Content::Events(block) = content else {
                     bail!("it sent something else");
@@ -119,11 +125,6 @@ impl PastGiver {
                 tokio::task::yield_now().await;
             }
             Ok(transfer.accept(&answer.provenance()?).await?)
-        };
-        let patience = if self.has_to_fetch {
-            FETCH_PATIENCE
-        } else {
-            PATIENCE
         };
         timeout(patience, reading)
             .await

@@ -24,7 +24,8 @@ use super::link::{Answer, Link, has_lost_store};
 use super::offers::{hash_of, rank_of};
 use super::{Contact, PeerPort, wire};
 use crate::Peers;
-use crate::upstream::refill::{Attempt, Kept, Piece, Provider, Rank, Reader};
+use crate::cuts::LARGE_STORE_BYTES;
+use crate::upstream::refill::{Attempt, Kept, Ledger, Piece, Provider, Rank, Reader};
 use crate::upstream::{ReplacedVersions, Transfer};
 
 /// The longest that etcd is left unread while other caches have yet to answer.
@@ -124,7 +125,11 @@ impl Taking {
         if present.is_empty() && upstream.settings.peers == Peers::Auto {
             self.wait_for_nobody();
             let mut ledger = self.attempt.ledger.subscribe();
-            _ = (ledger.wait_for(|it| it.part_count() >= Some(PARTS_OF_LARGE_STORE))).await;
+            let is_large = |it: &Ledger| {
+                it.part_count() >= Some(PARTS_OF_LARGE_STORE)
+                    || it.origin_bytes() >= LARGE_STORE_BYTES
+            };
+            _ = (ledger.wait_for(is_large)).await;
         }
         upstream.peers.offers.write(upstream, port, &present).await
     }
@@ -177,6 +182,7 @@ impl Taking {
             tokio::select! {
                 biased;
                 Some(Ok(why)) = followers.join_next() => return why,
+                () = upstream.peers.offers.newcomer.notified() => {}
                 () = sleep(SEARCH_INTERVAL) => {}
             }
         }

@@ -89,6 +89,11 @@ impl Ledger {
         self.is_cut.then_some(self.part_count)
     }
 
+    /// The bytes that have come from the origin.
+    pub fn origin_bytes(&self) -> usize {
+        self.origin.bytes
+    }
+
     /// Cuts the keys into parts at these, which are in order, unless that has been done.
     pub fn cut(&mut self, cuts: &[Bytes]) {
         if std::mem::replace(&mut self.is_cut, true) {
