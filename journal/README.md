@@ -57,7 +57,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [reaching-back](reaching-back.md) | Counting history as it is held, and refusing a hopeless past before fetching it |
 | [slices](slices.md) | Holding part of the data, on a starting cache and on an edge |
 | [one-way-to-read](one-way-to-read.md) | One source for each read, and pure functions for a resume and for the route of a gateway |
-| [validity](validity.md) | One type and one check for a client's revision, and what caches still need in order to get their data from each other |
+| [validity](validity.md) | One type and one check for a client's revision (its plan for peers is superseded by read-once) |
 | [edges-in-trouble](edges-in-trouble.md) | Keeping one slice, one index or one full cache from stopping an edge |
 | [prefix-check](prefix-check.md) | Telling a mistyped prefix from an empty one |
 | [writes-over-http](writes-over-http.md) | One compare-and-swap from a copy that may be stale, unknown outcomes, and the cost of a heartbeat |
@@ -78,6 +78,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [past-from-kube-apiserver](past-from-kube-apiserver.md) | Replaying a long past from kube-apiserver, and why the joined past is exact |
 | [one-replay](one-replay.md) | What a replay really costs kube-apiserver, and making it once for all caches |
 | [a-kind-that-lags](a-kind-that-lags.md) | Why a cache stalled after it left a busy kube-apiserver, and when a late kind makes a cache sick |
+| [read-once](read-once.md) | Taking the copy of etcd from other caches, reading it in shares, and why no lost history is handed over |
 | [kinds-from-peers](kinds-from-peers.md) | Taking a kind's objects and past from another cache, and getting the past sooner |
 | [comparisons-in-the-store](comparisons-in-the-store.md) | Starting a large kind with no list |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, phase by phase, beside the limit |

@@ -1,7 +1,7 @@
 # One check for a client's revision
 
 **Result.** The crate `replica` has one serializable `Validity`. Its `check` is the one comparison of a client's revision with restores, definitions and kube-apiserver's defaults, for reads from memory, for etcd's API and for
-forwarded requests. The move exposed [one wrong answer](bugs/second_read_of_txn_crosses_rollback.md). It did not shrink the code, which grew by 213 lines. The decision stands. Nothing of peers is built: [see below](#what-is-left-for-peers).
+forwarded requests. The move exposed [one wrong answer](bugs/second_read_of_txn_crosses_rollback.md). It did not shrink the code, which grew by 213 lines. The decision stands. [Peers](read-once.md) have since been built, in another way than [the plan below](#what-is-left-for-peers).
 
 ## The problem
 
