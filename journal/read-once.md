@@ -36,12 +36,18 @@ In front of kube-apiserver, `compat/bench nodes` with three caches, 500 nodes, 1
 etcd sent 1.38 copies beyond the usual, which also counts the versions that the pods' past had replaced, and those that a starting feed asks for. A joining cache cost 0.00.
 
 **What it costs.** A taker spends about 8 core-µs on a key, in unpacking, decoding and fresh pages, and a giver as much, nearly all in zstd. Each value is packed once for all caches, by the one that read it.
-A start writes one key, and asks etcd whether it has users. It waits up to 0.4 s for a cache that is on offer and silent.
+A start writes one key, once more for caches that start later, and asks etcd whether it has users. It waits up to 0.4 s for a cache that is on offer and silent.
 
 ## Finding and admitting each other
 
-Each cache keeps an *offer* in etcd: its address, the hash of its certificate and the hash of a token. Calls go to the clients' port, trust only that certificate, and show the token.
-An etcd without users lets whoever can write a key read all, so the token shows just the right that is needed. It also shows that the caller writes to the same etcd, which a cluster id does not.
+Each cache keeps an *offer* in etcd: its address, the hash of its certificate, a public key and a random *receipt*. The last two are new for each copy. Calls go to the clients' port, trust only that certificate, and are signed for that one cache.
+
+- **The caller must have written its offer lately.** An etcd without users lets whoever can write a key read all, so that shows just the right that is needed. The giver notes etcd's revision whenever it reads the offers, and takes only one from after a
+  note of the last 65 s, with no loss of etcd since. Otherwise the caller writes again. So no two clocks are compared.
+- **The giver must return the receipt,** which it can only have from etcd. With the first rule, that shows that both use the same etcd now, which a cluster id does not.
+
+The first version had one token for each process, and took an offer of any age. A tester then [read secrets after losing etcd](bugs/offer_outlives_etcd_access.md), and [had a cache copy a clone's](bugs/peer_of_cloned_etcd_gives_copy.md).
+One case is left: a former cache that may still read `tidemark_*`, and whose offer stands, could send false values. Delete its offer when you take its rights.
 
 | Option | Why not |
 | --- | --- |

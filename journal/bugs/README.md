@@ -130,6 +130,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Wrong answer
 
+- [On a quiet etcd, a client of a rejected copy resumed](wrong_peer_copy_is_resumed.md)
+- [A cache copied from the cache of a cloned etcd](peer_of_cloned_etcd_gives_copy.md)
 - [A cache served one tenant's objects under another's path](record_forgets_its_tenant.md)
 - [A cache with `--tenant` and no `--prefix` served the first tenant's objects](tenant_flag_serves_first_tenants_objects.md)
 - [A permitted user got 403 while kube-apiserver started](starting_apiserver_forbids_reads.md)
@@ -372,6 +374,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Security
 
+- [An offer admitted its writer after etcd no longer did](offer_outlives_etcd_access.md)
 - [One GET with many headers aborted a cache in front of kube-apiserver](many_header_names_abort_cache.md)
 - [A new identity header made any user with a certificate an administrator](new_group_header_is_not_removed.md)
 - [Two calls by a reader aborted a member](lease_after_scan_aborts_member.md)

@@ -36,7 +36,7 @@ pub fn peer_port(
         url: url.boxed().shared(),
         dialer: security.dialer(),
         shows_certificate: !options.gateway.is_on(),
-        token: rand::random(),
+        secret: rand::random(),
     })
 }
 

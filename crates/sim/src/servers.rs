@@ -164,7 +164,7 @@ impl Boot {
                 url: ready(Some(url(self.host, HTTP_PORT))).boxed().shared(),
                 dialer: self.network.dialer(self.host),
                 shows_certificate: false,
-                token: StdRng::seed_from_u64(self.seed).random(),
+                secret: StdRng::seed_from_u64(self.seed).random(),
             });
         }
         let catalog = Catalog::new("/registry/", "")?;

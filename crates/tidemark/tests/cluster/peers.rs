@@ -5,13 +5,18 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use futures::FutureExt;
+use futures::future::ready;
 use http_body_util::BodyExt;
 use prost::Message;
+use serde_json::json;
 use tidemark_proto::etcdserverpb::{AuthStatusResponse, RangeRequest};
 use tidemark_proto::tidemark::v1::shared::Content;
 use tidemark_proto::tidemark::v1::sharing_client::SharingClient;
-use tidemark_proto::tidemark::v1::{KeySpan, ShareRequest};
+use tidemark_proto::tidemark::v1::{
+    Admission, KeySpan, Offer, Piece, Records, ShareRequest, Shared,
+};
 use tonic::{Code, Status};
 
 use crate::harness::*;
@@ -272,37 +277,122 @@ async fn nothing_is_shared_under_peers_never_in_a_small_store_or_if_etcd_has_use
     }
 }
 
+/// An offer whose calls are signed with `key`.
+async fn write_offer(cluster: &Cluster, key: &Ed25519KeyPair, url: &str) {
+    let offer = Offer {
+        url: url.to_owned(),
+        public_key: key.public_key().as_ref().to_vec().into(),
+        ..Offer::default()
+    };
+    let name = "tidemark_peers_%2Fregistry%2F_stranger";
+    cluster.stores[0]
+        .etcd()
+        .put(name, offer.encode_to_vec())
+        .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn an_administrator_of_the_port_gets_no_stored_byte_without_a_token_from_etcd() {
-    let cluster = start_giver(&FakeEtcd::default()).await;
-    let offers = cluster.stores[0].etcd().list("tidemark_peers_").await.0;
-    let offer = tidemark_proto::tidemark::v1::Offer::decode(&offers[0].value[..]).unwrap();
-    let mut client = SharingClient::new(cluster.caches[0].patient_client(&offer.url).channel);
-    for token in [Default::default(), offer.token_hash] {
+async fn stored_bytes_go_only_to_a_caller_that_has_just_written_to_etcd_and_means_this_cache() {
+    let mut cluster = start_store().await;
+    let [former, unknown] =
+        [1, 2].map(|it| Ed25519KeyPair::from_seed_unchecked(&[it; 32]).unwrap());
+    write_offer(&cluster, &former, "").await;
+    FakeEtcd::default().start_cache(&mut cluster, ALWAYS).await;
+    cluster.ready().await;
+    until("the offer", async || count_offers(&cluster).await == 2).await;
+    let cache = &cluster.caches[0];
+    // Without TLS, every caller is an administrator of the port.
+    let client = SharingClient::new(cache.patient_client(&cache.url).channel);
+    let codes = async |key: &Ed25519KeyPair, giver: &str| {
         let request = ShareRequest {
-            token,
+            public_key: key.public_key().as_ref().to_vec().into(),
+            signature: key
+                .sign(format!("{giver}\0").as_bytes())
+                .as_ref()
+                .to_vec()
+                .into(),
             keys: Some(KeySpan {
                 start: "/registry/".into(),
                 end: Some("/registry0".into()),
             }),
             ..ShareRequest::default()
         };
+        let mut client = client.clone();
         let answers = [
             client.follow(request.clone()).await,
             client.scan(request.clone()).await,
             client.changes(request).await,
         ];
+        let mut codes = Vec::new();
         for mut messages in answers.map(|it| it.unwrap().into_inner()) {
-            let refusal = loop {
+            codes.push(loop {
                 match messages.message().await {
-                    Ok(message) => assert!(matches!(
-                        message.unwrap().content,
-                        None | Some(Content::Promises(_))
-                    )),
-                    Err(refusal) => break refusal,
+                    Ok(Some(Shared { content: None })) => {}
+                    Ok(_) => break Code::Ok,
+                    Err(refusal) => break refusal.code(),
                 }
-            };
-            assert_eq!(refusal.code(), Code::PermissionDenied, "{refusal}");
+            });
         }
-    }
+        codes
+    };
+    assert_eq!(
+        codes(&unknown, &cache.url).await,
+        [Code::PermissionDenied; 3]
+    );
+    assert_eq!(
+        codes(&former, &cache.url).await,
+        [Code::FailedPrecondition; 3]
+    );
+    write_offer(&cluster, &former, "").await;
+    assert_eq!(
+        codes(&former, "http://127.0.0.1:1").await,
+        [Code::PermissionDenied; 3]
+    );
+    assert_eq!(codes(&former, &cache.url).await, [Code::Ok; 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_taken_from_a_server_that_has_an_offer_and_cannot_read_etcd() {
+    let mut cluster = start_store().await;
+    let calls = Arc::new(AtomicUsize::new(0));
+    let revision = cluster.stores[0].etcd().revision().await;
+    let any = RangeRequest {
+        key: "any".into(),
+        ..RangeRequest::default()
+    };
+    let header = cluster.stores[0]
+        .etcd()
+        .try_range(any)
+        .await
+        .unwrap()
+        .header;
+    let (counted, identity) = (calls.clone(), header.unwrap().cluster_id);
+    // It says that there are no keys at all, with a provenance that would pass.
+    let liar = go_between(&cluster, move |_| {
+        counted.fetch_add(1, SeqCst);
+        let doubts = json!({"floor": 0, "unwitnessed": vec![[0, 0]; 8]});
+        let provenance = json!({"identity": identity, "revision": revision + 1000, "floor": 0, "doubts": doubts});
+        let admission = Admission {
+            provenance: provenance.to_string().into(),
+            ..Admission::default()
+        };
+        let nothing = Piece {
+            keys: Some(KeySpan {
+                start: "/registry/".into(),
+                end: Some("/registry/pods0".into()),
+            }),
+            revision: revision + 1000,
+            records: Some(Records::default()),
+        };
+        let messages = [Content::Admission(admission), Content::Piece(nothing)];
+        Break(ready(answer_with_all(messages.map(|it| Shared { content: Some(it) }))).boxed())
+    })
+    .await;
+    let key = Ed25519KeyPair::from_seed_unchecked(&[1; 32]).unwrap();
+    write_offer(&cluster, &key, &liar).await;
+    let arguments = [ALWAYS, &["--log-level", "info,tidemark_mirror=debug"]].concat();
+    withholding().start_cache(&mut cluster, &arguments).await;
+    until("two calls", async || calls.load(SeqCst) >= 2).await;
+    let log = cluster.caches[0].log();
+    assert!(log.contains("it has not read this cache's offer"), "{log}");
 }

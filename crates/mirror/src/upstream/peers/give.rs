@@ -10,14 +10,15 @@ use tidemark_history::{KeyRange, KnownBases, Revision};
 use tidemark_net::{Connection, Peer, Service, threads};
 use tidemark_proto::tidemark::v1::shared::Content;
 use tidemark_proto::tidemark::v1::sharing_server::{Sharing, SharingServer};
-use tidemark_proto::tidemark::v1::{Promises, ShareRequest, Shared, WholeCopy};
+use tidemark_proto::tidemark::v1::{self as sent, Promises, ShareRequest, Shared, WholeCopy};
 use tidemark_replica::NotProvided;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Request, Response, Status};
 
-use super::wire;
+use super::offers::Admission;
+use super::wire::{self, Kind};
 use crate::barrier::Holding;
 use crate::index::{Event, View};
 use crate::upstream::Transfer;
@@ -29,7 +30,7 @@ pub const SHARING_PATH: &str = "/tidemark.v1.Sharing/";
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// How often a stream that has sent all pages looks whether the copy has been published.
 const PUBLICATION_CHECK: Duration = Duration::from_millis(50);
-/// It has a token and two keys.
+/// It has a signature and three keys.
 const MAX_REQUEST_BYTES: usize = 64 << 10;
 
 type Answer = Result<Response<BoxStream<'static, tonic::Result<Shared>>>, Status>;
@@ -42,13 +43,6 @@ impl Mirror {
 }
 
 struct Giver(Arc<Mirror>);
-
-#[derive(Clone, Copy, PartialEq)]
-enum Kind {
-    Follow,
-    Scan,
-    Changes,
-}
 
 #[async_trait]
 impl Sharing for Giver {
@@ -125,23 +119,28 @@ impl Call {
         if kind == Kind::Follow && !mirror.is_filled() {
             _ = sender.send(Content::Promises(Promises::default())).await;
         }
-        if upstream.peer_port().is_none() {
-            return Err(Status::unavailable("the cache shares no data now"));
-        }
-        match upstream.peers.offers.admits(upstream, &request.token).await {
-            Ok(true) => connection.move_to(threads::pool()),
-            Ok(false) => {
+        let port = (upstream.peer_port())
+            .ok_or_else(|| Status::unavailable("the cache shares no data now"))?;
+        let receipt = match upstream.peers.offers.admit(upstream, port, &request).await {
+            Ok(Admission::Granted(receipt)) => receipt,
+            Ok(Admission::OfferIsOld) => {
+                return Err(Status::failed_precondition(
+                    "the caller's offer in etcd has to be written again",
+                ));
+            }
+            Ok(Admission::Refused) => {
                 return Err(Status::permission_denied(
-                    "the token is not that of a cache's offer in etcd",
+                    "the call is not signed with the key of an offer in etcd",
                 ));
             }
             Err(why) => {
                 tracing::debug!("cannot admit another cache: {why:#}");
                 return Err(Status::unavailable(
-                    "the cache cannot check the token at etcd",
+                    "the cache cannot check the caller at etcd",
                 ));
             }
-        }
+        };
+        connection.move_to(threads::pool());
         let keys = request.keys.as_ref().map(wire::range_of);
         let keys = keys.filter(|it| !it.is_empty() && mirror.keys().covers(it));
         let call = Self {
@@ -154,8 +153,12 @@ impl Call {
             sender,
         };
         let sending = async {
-            let provenance = call.transfer.provenance().to_bytes();
-            call.send(Content::Provenance(provenance.into())).await?;
+            let provenance = call.transfer.provenance().to_bytes().into();
+            (call.send(Content::Admission(sent::Admission {
+                provenance,
+                receipt,
+            })))
+            .await?;
             match kind {
                 Kind::Follow => call.follow().await,
                 Kind::Scan => call.scan().await,

@@ -7,27 +7,34 @@ use tidemark_history::{KeyRange, KnownBases, Revision};
 use tidemark_kv::block;
 use tidemark_proto::tidemark::v1::shared::Content;
 use tidemark_proto::tidemark::v1::sharing_client::SharingClient;
-use tidemark_proto::tidemark::v1::{Offer, ShareRequest, Shared};
+use tidemark_proto::tidemark::v1::{Offer, Promises, ShareRequest, Shared};
 use tidemark_replica::{NotProvided, Provenance};
 use tonic::transport::Channel;
-use tonic::{Code, Response, Status, Streaming};
+use tonic::{Code, Status, Streaming};
 
-use super::wire;
+use super::credential::Credential;
+use super::wire::{self, Kind};
 use crate::timing::BULK_SILENCE;
 use crate::upstream::{Patience, Transfer, Upstream};
+
+/// A giver that has started after the caller's offer was written has it written again, once.
+const MAX_REWRITES: u32 = 2;
 
 #[derive(Clone)]
 pub struct Link {
     upstream: Arc<Upstream>,
     client: SharingClient<Channel>,
-    token: [u8; 32],
+    credential: Arc<Credential>,
+    signed: ShareRequest,
 }
 
-/// The answer to one call.
+/// The answer to one call, which is made when its first message is asked for.
 pub struct Answer {
-    upstream: Arc<Upstream>,
+    link: Link,
     transfer: Transfer,
-    messages: Streaming<Shared>,
+    call: (Kind, ShareRequest),
+    messages: Option<Streaming<Shared>>,
+    rewrites: u32,
     patience: Patience,
     provenance: Option<Provenance>,
 }
@@ -42,55 +49,60 @@ impl Link {
         );
         let dialer = (port.dialer).pinned(offer.fingerprint.clone(), port.shows_certificate);
         let client = SharingClient::new(dialer.channel(&offer.url)?);
+        let credential = upstream.peers.offers.credential(port);
         Ok(Self {
             upstream: upstream.clone(),
             client: client.max_decoding_message_size(block::MAX_BYTES),
-            token: port.token,
+            signed: credential.request_to(offer),
+            credential,
         })
     }
 
     /// A request for `keys` at `revision` or later.
     pub fn request(&self, keys: &KeyRange, revision: Revision) -> ShareRequest {
         ShareRequest {
-            token: self.token.to_vec().into(),
             keys: Some(wire::span_of(keys)),
             revision: revision.0,
             known_bases: KnownBases::ALL.into(),
-            ..ShareRequest::default()
+            ..self.signed.clone()
         }
     }
 
-    /// Makes one of the calls, as a part of `transfer`.
-    pub async fn call<F: Future<Output = tonic::Result<Response<Streaming<Shared>>>>>(
-        &self,
-        transfer: &Transfer,
-        call: impl FnOnce(SharingClient<Channel>) -> F,
-    ) -> anyhow::Result<Answer> {
-        let mut patience = Patience::new(BULK_SILENCE);
-        let response = patience.wait(call(self.client.clone())).await?;
-        Ok(Answer {
-            upstream: self.upstream.clone(),
+    /// A call that is a part of `transfer`.
+    pub fn call(&self, transfer: &Transfer, kind: Kind, request: ShareRequest) -> Answer {
+        Answer {
+            link: self.clone(),
             transfer: transfer.clone(),
-            messages: response.into_inner(),
-            patience,
+            call: (kind, request),
+            messages: None,
+            rewrites: 0,
+            patience: Patience::new(BULK_SILENCE),
             provenance: None,
-        })
+        }
     }
 }
 
 impl Answer {
-    /// The next message, other than heartbeats and the provenance.
+    /// The next message, other than heartbeats and the admission. None has data unless the giver has
+    /// shown that it reads this cache's etcd.
     pub async fn next(&mut self) -> anyhow::Result<Option<Content>> {
-        while let Some(message) = self.patience.wait(self.messages.message()).await? {
+        while let Some(message) = self.next_message().await? {
             match message.content {
                 None => {}
-                Some(Content::Provenance(sent)) => {
-                    let provenance = Provenance::from_bytes(&sent)?;
+                Some(Content::Admission(admission)) => {
+                    ensure!(
+                        admission.receipt == self.link.credential.receipt,
+                        "it has not read this cache's offer"
+                    );
+                    let provenance = Provenance::from_bytes(&admission.provenance)?;
                     self.transfer.admit(&provenance)?;
                     self.provenance = Some(provenance);
                 }
                 Some(content) => {
-                    (self.upstream.metrics.received_from_peers)
+                    if content != Content::Promises(Promises::default()) {
+                        self.provenance()?;
+                    }
+                    (self.link.upstream.metrics.received_from_peers)
                         .inc_by(content.encoded_len() as u64);
                     return Ok(Some(content));
                 }
@@ -99,7 +111,39 @@ impl Answer {
         Ok(None)
     }
 
-    /// Fails if data has come without one.
+    /// Makes the call again if the giver wants a newer offer.
+    async fn next_message(&mut self) -> anyhow::Result<Option<Shared>> {
+        loop {
+            let (mut client, (kind, request)) = (self.link.client.clone(), &self.call);
+            let reading = async {
+                let messages = match (&mut self.messages, kind) {
+                    (Some(messages), _) => messages,
+                    (none, Kind::Follow) => {
+                        none.insert(client.follow(request.clone()).await?.into_inner())
+                    }
+                    (none, Kind::Scan) => {
+                        none.insert(client.scan(request.clone()).await?.into_inner())
+                    }
+                    (none, Kind::Changes) => {
+                        none.insert(client.changes(request.clone()).await?.into_inner())
+                    }
+                };
+                messages.message().await
+            };
+            let may_rewrite = self.provenance.is_none() && self.rewrites < MAX_REWRITES;
+            match self.patience.wait(reading).await {
+                Err(failure)
+                    if may_rewrite && code_of(&failure) == Some(Code::FailedPrecondition) => {}
+                outcome => return outcome,
+            }
+            (self.messages, self.rewrites) = (None, self.rewrites + 1);
+            let upstream = &self.link.upstream;
+            let port = upstream.peer_port().context("this cache shares no data")?;
+            upstream.peers.offers.write_again(upstream, port).await?;
+        }
+    }
+
+    /// Fails if the giver has not admitted the call yet.
     pub fn provenance(&self) -> anyhow::Result<Provenance> {
         match self.provenance {
             Some(provenance) => Ok(provenance),
@@ -110,5 +154,9 @@ impl Answer {
 
 /// Whether the giver says that it has lost etcd during the call.
 pub fn has_lost_store(failure: &anyhow::Error) -> bool {
-    failure.downcast_ref().map(Status::code) == Some(Code::Aborted)
+    code_of(failure) == Some(Code::Aborted)
+}
+
+fn code_of(failure: &anyhow::Error) -> Option<Code> {
+    failure.downcast_ref().map(Status::code)
 }

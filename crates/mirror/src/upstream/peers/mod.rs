@@ -5,6 +5,7 @@
 //! [`super::transfer`]. See journal/read-once.md.
 
 mod audit;
+mod credential;
 mod give;
 mod link;
 mod offers;
@@ -46,8 +47,8 @@ pub struct PeerPort {
     pub dialer: Dialer,
     /// Whether such a port wants a client's certificate. That in front of kube-apiserver does not.
     pub shows_certificate: bool,
-    /// A secret, drawn anew for each process.
-    pub token: [u8; 32],
+    /// Random, and drawn anew for each process.
+    pub secret: [u8; 32],
 }
 
 impl std::fmt::Debug for PeerPort {
@@ -90,7 +91,7 @@ impl Upstream {
         };
         self.restores.inherit(era, doubts);
         // New lists need a revision that is not refused, also on an idle store.
-        self.peers.offers.write_again();
+        self.peers.offers.want_new_revision();
     }
 
     /// Whether it notes in etcd where to cut a copy. Caches that share one would otherwise each survey all keys.

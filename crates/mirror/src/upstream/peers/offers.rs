@@ -1,12 +1,13 @@
 //! The keys in etcd by which caches find and admit each other.
 //!
-//! A cache's offer names its address, its certificate and the hash of its token. An etcd without users
-//! lets whoever can write one read everything, so a caller whose token is on offer gains no right by
-//! its call. With users that does not follow, and the caches share nothing.
+//! A cache's offer names its address, its certificate and the key of its calls. An etcd without users
+//! lets whoever can write one read everything, so a caller gains no right by its call if it has written
+//! its offer lately. With users that does not follow, and the caches share nothing.
 //!
 //! An offer has no lease, and costs etcd one write for each start. That of a cache which has gone only
 //! costs a dial, and is replaced by the next one at its address.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,6 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
-use sha2::{Digest, Sha256};
 use tidemark_history::KeyRange;
 use tidemark_kube::own_keys::{OFFERS, name_of_range};
 use tidemark_proto::etcdserverpb::auth_client::AuthClient;
@@ -23,25 +23,28 @@ use tidemark_proto::etcdserverpb::request_op::Request::{RequestDeleteRange, Requ
 use tidemark_proto::etcdserverpb::{
     AuthStatusRequest, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest,
 };
-use tidemark_proto::tidemark::v1::Offer;
+use tidemark_proto::tidemark::v1::{Offer, ShareRequest};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::Channel;
 
 use super::PeerPort;
+use super::credential::{Credential, is_signed_for};
 use crate::Peers;
 use crate::cuts::LARGE_STORE_BYTES;
 use crate::timing::PROBE_TIMEOUT;
 use crate::upstream::Upstream;
 use crate::upstream::members::Continuity;
-use crate::upstream::refill::Rank;
 
 /// Each full cache costs etcd a watch of all keys, so no cluster comes near this. The oldest make way.
 const MOST_OFFERS: usize = 64;
-/// Callers with made-up tokens cannot make a cache read the offers more often.
+/// Callers with made-up keys cannot make a cache read the offers more often.
 const READING_PAUSE: Duration = Duration::from_millis(25);
-/// For so long, a reading admits the tokens in it.
+/// For so long, a reading admits the callers in it.
 const READING_LIFETIME: Duration = Duration::from_secs(5);
+/// An offer admits its writer for at most about this long. It spans two renewals, so a running cache can
+/// always tell that a new offer is recent.
+const OFFER_LIFETIME: Duration = Duration::from_secs(65);
 /// How often a cache looks whether its store has become large, or its certificate has changed.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// How often it checks that its offer is still there, or tries again to write it.
@@ -50,13 +53,17 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub struct Offers {
     latest: Mutex<Option<Reading>>,
-    /// Held during a reading.
-    turn: tokio::sync::Mutex<()>,
+    /// When recent readings began, and etcd's revision then, the oldest first. It is held during a reading.
+    marks: tokio::sync::Mutex<VecDeque<(Instant, i64)>>,
     /// When etcd last said that it has no users.
     lacked_users: tokio::sync::Mutex<Option<Instant>>,
+    /// The present one, and its number.
+    credential: Mutex<Option<(Arc<Credential>, u64)>>,
     written: Mutex<Option<Offer>>,
+    /// When the last write that succeeded began. It is held during [`Offers::write_again`].
+    rewritten: tokio::sync::Mutex<Option<Instant>>,
     /// Asks for a write of the offer, whatever etcd holds.
-    rewrite: Notify,
+    revision_wanted: Notify,
     /// Told of each caller that was not known, so that a starting cache calls it back at once.
     pub newcomer: Notify,
 }
@@ -65,17 +72,24 @@ pub struct Offers {
 struct Reading {
     began: Instant,
     continuity: Continuity,
-    /// With their keys, the oldest first.
-    offers: Arc<[(Bytes, Offer)]>,
+    /// The oldest first.
+    offers: Arc<[StoredOffer]>,
 }
 
-pub fn hash_of(token: &[u8]) -> Bytes {
-    Bytes::copy_from_slice(&Sha256::digest(token))
+pub struct StoredOffer {
+    key: Bytes,
+    pub offer: Offer,
+    /// Whether this cache has seen etcd without that write of it, lately and in the present history.
+    is_recent: bool,
 }
 
-/// The rank of the cache whose token has this hash.
-pub fn rank_of(token_hash: &[u8]) -> Rank {
-    (token_hash.first_chunk()).map_or(0, |bytes| Rank::from_le_bytes(*bytes))
+/// What a giver makes of a caller.
+pub enum Admission {
+    /// With the receipt from its offer.
+    Granted(Bytes),
+    /// It has to write its offer again, and so show that etcd still takes it.
+    OfferIsOld,
+    Refused,
 }
 
 /// Only caches of the same keys see each other's offers.
@@ -99,21 +113,35 @@ impl Offers {
     }
 
     /// Has the store make a new revision.
-    pub fn write_again(&self) {
-        self.rewrite.notify_one();
+    pub fn want_new_revision(&self) {
+        self.revision_wanted.notify_one();
+    }
+
+    pub fn credential(&self, port: &PeerPort) -> Arc<Credential> {
+        let first = || (Arc::new(Credential::derive(&port.secret, 0)), 0);
+        self.credential.lock().get_or_insert_with(first).0.clone()
+    }
+
+    /// Its offer has to be written again afterwards.
+    pub fn replace_credential(&self, port: &PeerPort) {
+        let mut credential = self.credential.lock();
+        let number = credential.as_ref().map_or(0, |(_, number)| number + 1);
+        *credential = Some((Arc::new(Credential::derive(&port.secret, number)), number));
     }
 
     /// All offers, its own among them, as of a moment after this call.
-    pub async fn read(&self, upstream: &Upstream) -> anyhow::Result<Arc<[(Bytes, Offer)]>> {
+    pub async fn read(&self, upstream: &Upstream) -> anyhow::Result<Arc<[StoredOffer]>> {
         let asked = Instant::now();
-        let _turn = self.turn.lock().await;
+        let mut marks = self.marks.lock().await;
         let latest = self.latest.lock().clone();
-        match latest {
-            Some(latest) if latest.began > asked => return Ok(latest.offers),
+        match &latest {
+            Some(latest) if latest.began > asked => return Ok(latest.offers.clone()),
             Some(latest) => sleep_until(latest.began + READING_PAUSE).await,
             None => {}
         }
         let (began, continuity) = (Instant::now(), upstream.members.continuity());
+        let is_continuous = latest.is_some_and(|it| it.continuity == continuity);
+        marks.retain(|(at, _)| is_continuous && began - *at < OFFER_LIFETIME);
         let (key, range_end) = KeyRange::prefix(key_prefix(upstream).as_bytes()).to_etcd();
         let request = RangeRequest {
             key,
@@ -124,37 +152,69 @@ impl Offers {
         let reading = call(upstream, |it| async {
             KvClient::new(it).range(request).await
         });
-        let outcome = reading.await;
+        let outcome = reading.await.and_then(|answer| {
+            let revision = answer
+                .header
+                .context("etcd's answer has no header")?
+                .revision;
+            if marks
+                .back()
+                .is_none_or(|(at, _)| began - *at > READING_LIFETIME)
+            {
+                marks.push_back((began, revision));
+            }
+            let mut found = answer.kvs;
+            found.sort_by_key(|it| it.mod_revision);
+            let offers = found.into_iter().filter_map(|it| {
+                Some(StoredOffer {
+                    key: it.key,
+                    offer: Offer::decode(it.value).ok()?,
+                    is_recent: it.mod_revision > marks[0].1,
+                })
+            });
+            Ok(Arc::from_iter(offers))
+        });
         // A failed reading admits nobody, and is followed by the same pause.
-        let mut found = (outcome.as_ref()).map_or_else(|_| Vec::new(), |it| it.kvs.clone());
-        found.sort_by_key(|it| it.mod_revision);
-        let offers =
-            (found.into_iter()).filter_map(|it| Some((it.key, Offer::decode(it.value).ok()?)));
-        let offers = Arc::from_iter(offers);
         *self.latest.lock() = Some(Reading {
             began,
             continuity,
-            offers: offers.clone(),
+            offers: outcome.as_ref().map_or_else(|_| Arc::default(), Arc::clone),
         });
-        outcome.map(|_| offers)
+        outcome
     }
 
-    /// Whether `token` is that of a cache which etcd lets read all that this one holds.
-    pub async fn admits(&self, upstream: &Upstream, token: &[u8]) -> anyhow::Result<bool> {
-        let hash = hash_of(token);
-        let is_among = |offers: &[(Bytes, Offer)]| offers.iter().any(|it| it.1.token_hash == hash);
-        let is_known = self.latest.lock().as_ref().is_some_and(|it| {
-            it.began.elapsed() < READING_LIFETIME
-                && it.continuity == upstream.members.continuity()
-                && is_among(&it.offers)
-        });
-        if !is_known {
-            if !is_among(&self.read(upstream).await?) {
-                return Ok(false);
-            }
-            self.newcomer.notify_one();
+    /// Whether a request is that of a cache which etcd lets read all that this one holds.
+    pub async fn admit(
+        &self,
+        upstream: &Upstream,
+        port: &PeerPort,
+        request: &ShareRequest,
+    ) -> anyhow::Result<Admission> {
+        if !is_signed_for(request, &self.own(port).await?) {
+            return Ok(Admission::Refused);
         }
-        self.check_lack_of_users(upstream).await.map(|()| true)
+        let judge = |offers: &[StoredOffer]| match offers
+            .iter()
+            .rfind(|it| it.offer.public_key == request.public_key)
+        {
+            Some(stored) if stored.is_recent => Admission::Granted(stored.offer.receipt.clone()),
+            Some(_) => Admission::OfferIsOld,
+            None => Admission::Refused,
+        };
+        let latest = self.latest.lock().clone().filter(|it| {
+            it.began.elapsed() < READING_LIFETIME && it.continuity == upstream.members.continuity()
+        });
+        let admission = match latest.map(|it| judge(&it.offers)) {
+            Some(granted @ Admission::Granted(_)) => granted,
+            _ => match judge(&self.read(upstream).await?) {
+                Admission::Refused => return Ok(Admission::Refused),
+                admission => {
+                    self.newcomer.notify_one();
+                    admission
+                }
+            },
+        };
+        self.check_lack_of_users(upstream).await.map(|()| admission)
     }
 
     /// Each question takes an entry of etcd's log.
@@ -183,22 +243,22 @@ impl Offers {
         &self,
         upstream: &Upstream,
         port: &PeerPort,
-        present: &[(Bytes, Offer)],
+        present: &[StoredOffer],
     ) -> anyhow::Result<()> {
         self.check_lack_of_users(upstream).await?;
-        let own = own_offer(port).await?;
-        if !present.iter().any(|(_, it)| *it == own) {
+        let own = self.own(port).await?;
+        if !present.iter().any(|it| it.offer == own) {
             let address = own.url.rsplit('/').next().unwrap_or_default();
             let put = RequestPut(PutRequest {
                 key: format!("{}{address}", key_prefix(upstream)).into(),
                 value: own.encode_to_vec().into(),
                 ..PutRequest::default()
             });
-            let others = Vec::from_iter(present.iter().filter(|(_, it)| it.url != own.url));
+            let others = Vec::from_iter(present.iter().filter(|it| it.offer.url != own.url));
             let oldest = &others[..(others.len() + 1).saturating_sub(MOST_OFFERS)];
-            let deletions = oldest.iter().map(|(key, _)| {
+            let deletions = oldest.iter().map(|it| {
                 RequestDeleteRange(DeleteRangeRequest {
-                    key: key.clone(),
+                    key: it.key.clone(),
                     ..DeleteRangeRequest::default()
                 })
             });
@@ -216,24 +276,38 @@ impl Offers {
         Ok(())
     }
 
+    /// Has the offer written at some moment after this call.
+    pub async fn write_again(&self, upstream: &Upstream, port: &PeerPort) -> anyhow::Result<()> {
+        let asked = Instant::now();
+        let mut rewritten = self.rewritten.lock().await;
+        if rewritten.is_none_or(|began| began <= asked) {
+            let began = Instant::now();
+            self.write(upstream, port, &[]).await?;
+            *rewritten = Some(began);
+        }
+        Ok(())
+    }
+
     /// Writes the offer of a running cache if it is missing or out of date. It leaves one that another
     /// process has put in its place, since two machines may both name an address on loopback.
     async fn renew(&self, upstream: &Upstream, port: &PeerPort) -> anyhow::Result<()> {
-        let (present, own) = (self.read(upstream).await?, own_offer(port).await?);
+        let (present, own) = (self.read(upstream).await?, self.own(port).await?);
         let is_unchanged = self.written.lock().as_ref() == Some(&own);
-        match is_unchanged && present.iter().any(|(_, it)| it.url == own.url) {
+        match is_unchanged && present.iter().any(|it| it.offer.url == own.url) {
             true => Ok(()),
             false => self.write(upstream, port, &present).await,
         }
     }
-}
 
-async fn own_offer(port: &PeerPort) -> anyhow::Result<Offer> {
-    Ok(Offer {
-        url: (port.url.clone().await).context("it does not know its own address")?,
-        fingerprint: port.dialer.fingerprint(),
-        token_hash: hash_of(&port.token),
-    })
+    async fn own(&self, port: &PeerPort) -> anyhow::Result<Offer> {
+        let credential = self.credential(port);
+        Ok(Offer {
+            url: (port.url.clone().await).context("it does not know its own address")?,
+            fingerprint: port.dialer.fingerprint(),
+            public_key: credential.public_key(),
+            receipt: credential.receipt.clone(),
+        })
+    }
 }
 
 /// Keeps the cache on offer while it has a copy that is worth taking.
@@ -241,12 +315,12 @@ pub async fn keep_offered(upstream: Arc<Upstream>) -> anyhow::Error {
     let (offers, mut has_warned) = (&upstream.peers.offers, false);
     let mut tried: Option<(Instant, Bytes)> = None;
     loop {
-        if timeout(REVIEW_INTERVAL, offers.rewrite.notified())
+        if timeout(REVIEW_INTERVAL, offers.revision_wanted.notified())
             .await
             .is_ok()
         {
             while let Some(port) = upstream.peer_port()
-                && offers.write(&upstream, port, &[]).await.is_err()
+                && offers.write_again(&upstream, port).await.is_err()
             {
                 sleep(REVIEW_INTERVAL).await;
             }

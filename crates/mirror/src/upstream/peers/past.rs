@@ -13,8 +13,9 @@ use tidemark_proto::tidemark::v1::shared::Content;
 use tidemark_replica::NotProvided;
 use tokio::time::timeout;
 
+use super::credential::rank_of;
 use super::link::Link;
-use super::offers::{hash_of, rank_of};
+use super::wire::Kind;
 use super::{PeerCaches, wire};
 use crate::index::Record;
 use crate::upstream::refill::Rank;
@@ -56,7 +57,13 @@ impl PastGivers {
         wanted: Revision,
         through: Revision,
     ) -> Option<PastGiver> {
-        let own_rank = rank_of(&hash_of(&upstream.peer_port()?.token));
+        let own_rank = rank_of(
+            &upstream
+                .peers
+                .offers
+                .credential(upstream.peer_port()?)
+                .public_key(),
+        );
         let contacts = upstream.peers.contacts.lock();
         let floors = contacts
             .iter()
@@ -105,10 +112,8 @@ impl PastGiver {
             false => PATIENCE,
         };
         let transfer = timeout(patience, Transfer::begin(upstream)).await??;
-        let opening = (self.link).call(&transfer, |mut client| async move {
-            client.changes(request).await
-        });
-        let (mut answer, mut floor) = (opening.await?, through.max(after + 1));
+        let mut answer = self.link.call(&transfer, Kind::Changes, request);
+        let mut floor = through.max(after + 1);
         while floor > after {
             floor = match timeout(patience, answer.next()).await?? {
                 Some(Content::Floor(floor)) => Revision(floor),

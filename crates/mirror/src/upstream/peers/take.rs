@@ -12,16 +12,15 @@ use parking_lot::Mutex;
 use tidemark_history::{KeyRange, Revision};
 use tidemark_net::threads;
 use tidemark_proto::tidemark::v1::shared::Content;
-use tidemark_proto::tidemark::v1::sharing_client::SharingClient;
 use tidemark_proto::tidemark::v1::{self as sent, Offer};
 use tidemark_replica::{NotProvided, Provenance};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tonic::transport::Channel;
 
+use super::credential::rank_of;
 use super::link::{Answer, Link, has_lost_store};
-use super::offers::{hash_of, rank_of};
+use super::wire::Kind;
 use super::{Contact, PeerPort, wire};
 use crate::Peers;
 use crate::cuts::LARGE_STORE_BYTES;
@@ -131,6 +130,7 @@ impl Taking {
             };
             _ = (ledger.wait_for(is_large)).await;
         }
+        upstream.peers.offers.replace_credential(port);
         upstream.peers.offers.write(upstream, port, &present).await
     }
 
@@ -144,17 +144,25 @@ impl Taking {
 
     /// Follows each cache that is on offer, also those that come later.
     async fn follow_all(self: &Arc<Self>, port: &PeerPort, kept: &Kept) -> NotProvided {
-        let (upstream, own_hash) = (&self.attempt.upstream, hash_of(&port.token));
+        let (upstream, own_key) = (
+            &self.attempt.upstream,
+            self.attempt
+                .upstream
+                .peers
+                .offers
+                .credential(port)
+                .public_key(),
+        );
         let (mut followers, mut followed) = (JoinSet::new(), BTreeMap::<_, (Offer, _)>::new());
         loop {
             if let Ok(offers) = upstream.peers.offers.read(upstream).await {
-                let mut all = Vec::from_iter(offers.iter().map(|(_, offer)| offer));
+                let mut all = Vec::from_iter(offers.iter().map(|it| &it.offer));
                 all.sort_by_key(|it| &it.url);
-                let position = all.iter().position(|it| it.token_hash == own_hash);
+                let position = all.iter().position(|it| it.public_key == own_key);
                 let offset = position.map_or(0.0, |it| it as f64 / all.len() as f64);
-                (self.attempt.ledger).send_modify(|it| it.take_place(rank_of(&own_hash), offset));
-                all.retain(|it| it.token_hash != own_hash);
-                let ranks = BTreeSet::from_iter(all.iter().map(|it| rank_of(&it.token_hash)));
+                (self.attempt.ledger).send_modify(|it| it.take_place(rank_of(&own_key), offset));
+                all.retain(|it| it.public_key != own_key);
+                let ranks = BTreeSet::from_iter(all.iter().map(|it| rank_of(&it.public_key)));
                 (self.silent).send_if_modified(|it| {
                     it.is_none().then(|| *it = Some(ranks.clone())).is_some()
                 });
@@ -167,7 +175,7 @@ impl Taking {
                     }
                     let follower = Follower {
                         taking: self.clone(),
-                        rank: rank_of(&offer.token_hash),
+                        rank: rank_of(&offer.public_key),
                         offer: offer.clone(),
                     };
                     let task = followers.spawn(threads::run_alone(follower.run(kept.another())));
@@ -246,10 +254,7 @@ impl Follower {
         let (attempt, rank) = (&self.taking.attempt, self.rank);
         let (mut stream, keys) = (PeerStream::new(self)?, attempt.upstream.keys());
         let request = stream.link.request(keys, attempt.start.revision);
-        let opening = (stream.link).call(self.transfer(), |mut client| async move {
-            client.follow(request).await
-        });
-        let mut answer = opening.await?;
+        let mut answer = stream.link.call(self.transfer(), Kind::Follow, request);
         let whole = loop {
             match answer.next().await?.context("it has ended the stream")? {
                 Content::Promises(promises) => {
@@ -268,7 +273,6 @@ impl Follower {
                 _ => bail!("it sent something else"),
             }
         };
-        answer.provenance()?;
         ensure!(
             whole.cuts.is_sorted_by(|a, b| a < b),
             "it sent cuts out of order"
@@ -354,9 +358,8 @@ impl Provider for PeerStream<'_> {
             None => {
                 let request =
                     (self.link).request(keys, self.follower.taking.attempt.start.revision);
-                let scan =
-                    |mut client: SharingClient<Channel>| async move { client.scan(request).await };
-                self.link.call(self.follower.transfer(), scan).await?
+                self.link
+                    .call(self.follower.transfer(), Kind::Scan, request)
             }
         };
         let Some(Content::Piece(sent)) = answer.next().await? else {

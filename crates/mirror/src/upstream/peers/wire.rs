@@ -12,6 +12,14 @@ use tidemark_proto::tidemark::v1::{self as sent, KeySpan, Records};
 use crate::index::{Record, admit_as};
 use crate::upstream::refill::Piece;
 
+/// One of the calls of `Sharing`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Follow,
+    Scan,
+    Changes,
+}
+
 pub fn span_of(keys: &KeyRange) -> KeySpan {
     KeySpan {
         start: keys.start.clone(),

@@ -96,7 +96,14 @@ async fn status_of_etcd(channel: Channel) -> http::Response<Body> {
 
 /// The answer that consists of `message`.
 pub fn answer_with(message: impl prost::Message + 'static) -> http::Response<Body> {
-    let message = stream::iter([Ok(message)]);
+    answer_with_all([message])
+}
+
+/// The answer that consists of `messages`.
+pub fn answer_with_all<const N: usize>(
+    messages: [impl prost::Message + 'static; N],
+) -> http::Response<Body> {
+    let message = stream::iter(messages.map(Ok));
     let encoder = ProstEncoder::new(Default::default());
     let body = EncodeBody::new_server(encoder, message, None, Default::default(), None);
     let response = http::Response::builder().header("content-type", "application/grpc");

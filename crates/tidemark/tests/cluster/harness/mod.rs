@@ -22,8 +22,8 @@ pub use cluster::{Builder, Cluster};
 pub use damage::*;
 pub use etcd::{Etcd, Watch, prefix_end};
 pub use go_between::{
-    MAX_STREAMS, accept_restore, answer_with, go_between, leave_note, refuse, start_as_if_on_etcd,
-    start_cache_behind,
+    MAX_STREAMS, accept_restore, answer_with, answer_with_all, go_between, leave_note, refuse,
+    start_as_if_on_etcd, start_cache_behind,
 };
 pub use http::{Events, Http, Reply};
 pub use node::Node;
