@@ -65,13 +65,12 @@ impl Provenance {
         }
     }
 
-    /// What a cache that takes the data has to doubt from then on, beside its own doubts.
-    pub fn inherited_doubts(&self) -> Doubts {
-        // A floor above the store's revision would refuse even a new list's.
-        let floor = self.floor.max(self.doubts.floor).min(self.revision);
+    /// What a cache that takes the data has to doubt from then on, beside its own doubts. It has seen
+    /// the revisions after `witnessed_after` being made, and judges those itself.
+    pub fn inherited_doubts(&self, witnessed_after: Revision) -> Doubts {
         Doubts {
-            floor,
-            ..self.doubts
+            floor: self.floor.max(self.doubts.floor).min(witnessed_after.0),
+            unwitnessed: self.doubts.unwitnessed.up_to(witnessed_after.0),
         }
     }
 }
@@ -91,9 +90,12 @@ fn a_taker_keeps_the_higher_floor_and_both_sides_doubts_and_refuses_what_it_cann
         doubts: doubts(10, 50),
     };
     let received = Provenance::from_bytes(&given.to_bytes()).unwrap();
-    let both = doubts(20, 70).joined(received.inherited_doubts());
+    let both = doubts(20, 70).joined(received.inherited_doubts(Revision(90)));
     let lost = [29, 30, 52, 60, 72].map(|it| both.may_be_lost(it));
     assert_eq!(lost, [true, false, true, false, true]);
+    let of_running_cache = received.inherited_doubts(Revision(25));
+    let lost = [24, 25, 52].map(|it| of_running_cache.may_be_lost(it));
+    assert_eq!(lost, [true, false, false]);
 
     let later = [br#"{"reason_to_refuse":1,"#, &given.to_bytes()[1..]].concat();
     assert_eq!(

@@ -44,6 +44,14 @@ impl Spans {
         )
     }
 
+    /// Only those up to `revision`.
+    pub fn up_to(self, revision: i64) -> Self {
+        Self::of(
+            self.0
+                .map(|(after, through)| (after, through.min(revision))),
+        )
+    }
+
     /// Whether `revision` is one of them.
     pub fn contains(&self, revision: i64) -> bool {
         (self.0.iter()).any(|&(after, through)| after < revision && revision <= through)

@@ -31,6 +31,8 @@ struct State {
 struct Cache {
     /// The number of the status in its last reading that left nothing in doubt.
     last_reading: u64,
+    /// The revision in its last reading that was not on an older connection.
+    witnessed_after: Revision,
     doubted_below: Revision,
 }
 
@@ -64,6 +66,13 @@ impl Elections {
         let own = state.caches.get(&cache).map(|it| it.doubted_below);
         revision < own.unwrap_or(state.doubted_below)
     }
+
+    /// A cache that takes data from others gets their doubts too, but none about what it has witnessed itself.
+    pub fn may_inherit_doubt(&self, cache: Host, revision: Revision) -> bool {
+        let state = self.0.lock();
+        (state.caches.get(&cache))
+            .is_some_and(|it| revision < it.witnessed_after.min(state.doubted_below))
+    }
 }
 
 impl Link {
@@ -89,7 +98,7 @@ impl Link {
             state.doubted_below = state.doubted_below.max(revision);
         }
         if !has_sat_through {
-            cache.doubted_below = state.doubted_below;
+            (cache.doubted_below, cache.witnessed_after) = (state.doubted_below, revision);
         }
     }
 }

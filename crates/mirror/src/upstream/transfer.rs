@@ -99,7 +99,8 @@ impl Transfer {
     }
 
     /// A taker calls this after the last byte, and uses none of the data unless it succeeds. The
-    /// giver's floor and doubts are this cache's too from then on. It waits until the store answers.
+    /// giver's floor and doubts are this cache's too from then on, for the revisions from before its feed.
+    /// It waits until the store answers.
     pub async fn accept(&self, theirs: &Provenance) -> Result<(), NotProvided> {
         self.accept_all(std::slice::from_ref(theirs)).await
     }
@@ -118,8 +119,17 @@ impl Transfer {
                 return Err(NotProvided::because("it is ahead of the store"));
             }
         }
+        let witnessed_after = upstream
+            .members
+            .recent
+            .lock()
+            .witnessed_after(self.continuity.era);
+        let witnessed_after = witnessed_after.unwrap_or(Revision(now.revision));
         for theirs in givers {
-            (upstream.restores).inherit(self.continuity.era, theirs.inherited_doubts());
+            (upstream.restores).inherit(
+                self.continuity.era,
+                theirs.inherited_doubts(witnessed_after),
+            );
         }
         Ok(())
     }

@@ -191,6 +191,8 @@ impl Actor {
             || self.log.has_forked()
             || self.scenario.caches.contains(&server)
                 && self.network.elections.may_put_in_doubt(server, self.named)
+            || self.scenario.has_peers
+                && self.network.elections.may_inherit_doubt(server, self.named)
     }
 
     /// Notes a setback, and waits as long as a prompt client does.

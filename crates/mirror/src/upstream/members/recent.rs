@@ -31,6 +31,8 @@ pub struct RecentEvents {
     pub fences: u64,
     /// The events up to here came before such a time. A comparison covers the state and only the last of them.
     pub uncompared_through: Revision,
+    /// Where the feed began.
+    began_after: Revision,
 }
 
 impl RecentEvents {
@@ -39,9 +41,15 @@ impl RecentEvents {
         *self = Self {
             era,
             through,
+            began_after: through,
             fences: self.fences + 1,
             ..Self::default()
         };
+    }
+
+    /// The feed of `era` has run since this revision, with no loss of the store. `None` if there is none.
+    pub fn witnessed_after(&self, era: Era) -> Option<Revision> {
+        (self.era == era).then(|| self.began_after.max(self.uncompared_through))
     }
 
     /// The mean size of the latest events, or zero.

@@ -77,7 +77,8 @@ async fn compare(source: &mut Source, keys: &KeyRange) -> anyhow::Result<Option<
         revision: state.revision.0,
         limit: state.positions(keys).len() as i64 + 1,
         keys_only: true,
-        serializable: true,
+        // In a storm, members often lag behind the one that the feed follows.
+        serializable: false,
         ..RangeRequest::default()
     };
     let page = source

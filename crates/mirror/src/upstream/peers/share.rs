@@ -44,10 +44,13 @@ impl Share {
         share
     }
 
-    /// Adds a page from the origin.
+    /// Adds a page from the origin. While others wait for it, its reader compresses it, so that a cache
+    /// which is short of processor time promises no more than it can send.
     pub fn add(&self, piece: &Piece) {
         if let Some(pages) = &self.pages {
-            let (piece, blocks) = (piece.clone(), OnceCell::new());
+            let is_awaited = self.attempt.ledger.borrow().has_starting_peers();
+            let blocks = OnceCell::new_with(is_awaited.then(|| blocks_of(piece)));
+            let piece = piece.clone();
             pages.lock().push(Arc::new(Page { piece, blocks }));
         }
     }
@@ -98,7 +101,7 @@ impl Page {
         }
         let revision = oldest.max(*revision);
         if changes.is_empty() && known == KnownBases::ALL {
-            let make = async { wire::pieces(keys, revision, records.iter(), known).collect() };
+            let make = async { blocks_of(&self.piece) };
             let blocks = self.blocks.get_or_init(|| make).await.iter().cloned();
             let revision = revision.0;
             return Ok(blocks.map(|it| sent::Piece { revision, ..it }).collect());
@@ -107,4 +110,14 @@ impl Page {
         versions.extend(changes.iter().map(|it| (&it.record.key, it.current())));
         Ok(wire::pieces(keys, revision, versions.into_values().flatten(), known).collect())
     }
+}
+
+fn blocks_of(piece: &Piece) -> Vec<sent::Piece> {
+    wire::pieces(
+        &piece.keys,
+        piece.revision,
+        piece.records.iter(),
+        KnownBases::ALL,
+    )
+    .collect()
 }

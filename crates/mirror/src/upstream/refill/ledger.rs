@@ -89,6 +89,10 @@ impl Ledger {
         self.is_cut.then_some(self.part_count)
     }
 
+    pub fn has_starting_peers(&self) -> bool {
+        self.peers.values().any(|it| !it.is_whole)
+    }
+
     /// The bytes that have come from the origin.
     pub fn origin_bytes(&self) -> usize {
         self.origin.bytes

@@ -142,10 +142,11 @@ impl Attempt {
             };
             let began = Instant::now();
             let piece = provider.first_piece(&rest).await?;
+            let took = began.elapsed();
             pass_on(&piece);
             if reader.peer.is_none() {
                 (self.upstream.metrics.keys_from_store).inc_by(piece.records.len() as u64);
-                let (bytes, took) = (weight_of(&piece.records), began.elapsed());
+                let bytes = weight_of(&piece.records);
                 self.ledger
                     .send_modify(|it| it.note_page_from_origin(bytes, took));
             }
