@@ -116,6 +116,8 @@ struct TakenReading {
     earlier_witnesses: Vec<Witness>,
     /// The [`State::round`] in which it began.
     round: u64,
+    /// The serial number of the latest connection when it began.
+    connections: u64,
     has_asked_for_processes: bool,
 }
 
@@ -323,6 +325,7 @@ impl Restores {
 
     async fn read(&self, members: &Members, server: &Server) -> Option<TakenReading> {
         let (round, earlier_witnesses) = self.change(|it| (it.round, it.earlier_witnesses.clone()));
+        let connections = members.latest_connection();
         let take = || note::read(server.channel(), absent_key(&members.keys), server.probe());
         let reading = async {
             let first = take().await?;
@@ -351,6 +354,7 @@ impl Restores {
                 stored,
                 earlier_witnesses,
                 round,
+                connections,
                 has_asked_for_processes: asks,
             })
         };
@@ -469,6 +473,10 @@ impl State {
             return None;
         }
         self.round += 1;
+        // A reading ends with a probe, and the next of the mirror's own may be answered elsewhere.
+        if taken.reading.is_from_known_server {
+            self.outlasted = self.outlasted.max(taken.connections);
+        }
         if taken.has_asked_for_processes {
             self.processes_read = Some((Instant::now(), Occasion::of(server, &taken.reading)));
         }
