@@ -22,7 +22,7 @@ The link sets these times, but not that of a join. *Copies* are etcd's own count
 | One is killed after a second | | | 1.03 | 3.7 |
 | One joins the others | 1.02 | 3.7 | 0.00 | 0.6 |
 
-The later check of the keys adds 0.01 copies for each cache. With four caches and 60,000 pods at 60 MB/s, one cache that ran for a quarter of the time delayed the others by 0.1 s, and read 5% of the keys.
+These runs came before [the signed calls](#finding-and-admitting-each-other). With those, four caches and 60,000 pods read 1.00 times the keys. The later check of the keys adds 0.01 copies for each cache. With four caches and 60,000 pods at 60 MB/s, one cache that ran for a quarter of the time delayed the others by 0.1 s, and read 5% of the keys.
 
 | Part | What it gains by itself |
 | --- | --- |
@@ -30,7 +30,7 @@ The later check of the keys adds 0.01 copies for each cache. With four caches an
 | Shares | The first row |
 | The note of cuts, also for caches on their own | Most of the step from the second row to the first: each survey of the keys is 0.01 copies, and they run before any share is read |
 | A running cache's events | A resume across 15,000 revisions at a new cache cost etcd 1 MB and took 1.2 s. From etcd it took over 700 MB and 7 s |
-| One cache fetches a long past for all | PASTROW |
+| One cache fetches a long past for all | Four caches that resumed so together cost etcd 1,150 MB where 0.7.0 cost 3,000. On loopback that is no quicker: the others had it 2 to 3 s after the first, in a build with little optimization |
 
 In front of kube-apiserver, `compat/bench nodes` with three caches, 500 nodes, 100,000 pods, 1,000 writes a second, 30 s away and the same cap: the caches read 1.03 times the keys between them, and had their copies after 5.4 to 5.8 s.
 etcd sent 1.38 copies beyond the usual, which also counts the versions that the pods' past had replaced, and those that a starting feed asks for. A joining cache cost 0.00.
@@ -67,6 +67,9 @@ and begins at its own place in the key range. Of two that collide, the one of lo
 A promise counts while its peer delivers half of what one stream from etcd does, with 0.75 s of slack. That one rule covers dead, frozen, starved and badly connected peers, and a whole copy is a promise of everything.
 Time in which the taker did not run counts against nobody. Only pages from etcd are passed on before a copy is whole, so no ring can form.
 
+At full size the copies ended 6 to 8 s after the start, where they had taken 9 to 14. But etcd was idle from 5.5 s on, while busy caches still sent what they had read. So a page is now compressed by the stream that reads it,
+and a cache promises no more than it can send. What that gains at full size was not measured.
+
 Fixed shares by rank were not built. They need agreement on who is there, which an old offer spoils, and the slowest cache would set everybody's time.
 
 Pages join as [the parts of any copy do](refill.md#a-copy-that-pins-no-revision): the taker's own feed is replayed over them. A page from before that feed began is brought forward by the giver, from its window.
@@ -79,13 +82,16 @@ Pages join as [the parts of any copy do](refill.md#a-copy-that-pins-no-revision)
 2. The giver has a probe answered that began after the request, with the same verdict and no comparison pending. It checks before each message that it has not lost etcd since.
 3. After the last byte the taker has another probe answered, and the same era and count. So one history was etcd's all along, and the giver's probe fell within that time.
 
-If either has lost etcd, the whole copy is discarded, and read again from etcd. The taker keeps the giver's floor and doubts until the era ends or the operator accepts a restore. They are not written to the note.
+If either has lost etcd, the whole copy is discarded, and read again from etcd. The taker keeps the giver's floor and doubts, up to where its own feed began, until the era ends or the operator accepts a restore. They are not written to the note.
 A giver hands on no events from before it last lost etcd, since a comparison covers only the state and the last of them. Only etcd's word on a past becomes a 410.
 
 A restart has to cure a wrong cache, so a copy from peers is compared with etcd's keys and revisions, soon after the storm. If one differs, the cache ends its watches, refuses the revisions that it has served, and takes nothing from peers any more.
 **Values are not compared,** and the wrong copy is served until then. `--peers never` is for that.
 
-The seeded simulation has three caches that copy each other across restores, freezes and partitions. SABOTAGE
+The seeded simulation has three caches that copy each other across restores, freezes and partitions. It found two needless relists:
+
+- A running cache fetched a few old events from one that had restarted after an election, and took over its floor. So doubts are now inherited only for revisions from before the taker's own feed. It judges the later ones itself.
+- With no peer involved, a cache [doubted revisions although a member had kept answering](bugs/new_connection_hides_survivor.md).
 
 ## Types
 
@@ -99,4 +105,5 @@ The seeded simulation has three caches that copy each other across restores, fre
 - **Large objects share less well.** Four caches read 1.7 copies of 300 objects of 660 KB. A page is then 5 to 8 MB, and takes longer than the slack before any pace is known.
 - Without a cap and without offers, four caches read 2.1 copies, since one was nearly done before the others had found it.
 - **Rights to secrets still wait for the copy.** It now ends long before the pods' past, so nothing was built for them. A right rests on any one of a node's pods, and a real fleet's lie in all namespaces.
+- The check of the keys first read serializably, and in a storm kept meeting members that were behind the cache.
 - A starting feed asks etcd for each replaced version, so it costs twice a running one until the copy is whole.

@@ -774,6 +774,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Needless "too old"
 
+- [After an election of etcd, a new connection hid that a member had kept running](new_connection_hides_survivor.md)
 - [With only the API, a resume from just before a kind's first change got 410](first_change_expires_resume.md)
 - [Where etcd's metrics are at another port, the upgrade from 0.7.0 expires a resume](upgrade_with_split_ports_expires_resume.md) (**open**)
 - [Beside a cache of 0.7.0, a restore without the bump makes resources wait for a second acceptance](old_cache_makes_resource_wait_after_restore.md)

@@ -43,6 +43,8 @@ const PROCESSES_INTERVAL: Duration = Duration::from_secs(30);
 /// A cache that has not heard from etcd for longer knows as little as a new one, since an operator may have
 /// swapped etcd's disks twice. A plain restart of etcd takes less, and should make no client list again.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(60);
+/// How long the probes are held up to hear from the server that was read before.
+const SURVIVOR_PATIENCE: Duration = Duration::from_millis(200);
 /// More than etcd has members. A connection that is forgotten is only read once more.
 const REMEMBERED_SERVERS: usize = 16;
 
@@ -64,6 +66,8 @@ struct State {
     round: u64,
     /// The servers whose readings have been judged, the latest last.
     judged: VecDeque<ServerId>,
+    /// That latest one.
+    last_judged: Option<Server>,
     /// The connections up to this serial number were made before one of those answered a probe.
     outlasted: u64,
     /// When one of them last answered.
@@ -326,6 +330,7 @@ impl Restores {
     async fn read(&self, members: &Members, server: &Server) -> Option<TakenReading> {
         let (round, earlier_witnesses) = self.change(|it| (it.round, it.earlier_witnesses.clone()));
         let connections = members.latest_connection();
+        self.ask_survivor(server, round, connections).await;
         let take = || note::read(server.channel(), absent_key(&members.keys), server.probe());
         let reading = async {
             let first = take().await?;
@@ -362,6 +367,25 @@ impl Restores {
         (reading.unwrap_or_else(|late| Err(late.into())))
             .inspect_err(|why| tracing::debug!("cannot check whether etcd was restored: {why}"))
             .ok()
+    }
+
+    /// A connection that was made during an election is newer than every answer. If the server that was
+    /// read before still answers, etcd has kept running all the same, and no client need list again.
+    async fn ask_survivor(&self, server: &Server, round: u64, connections: u64) {
+        let earlier = {
+            let state = self.state.lock();
+            let is_proven =
+                state.judged.contains(&server.id) || server.has_run_since(state.outlasted);
+            (state.last_judged.clone()).filter(|it| !is_proven && it.is_up() && !it.is_cache())
+        };
+        if let Some(earlier) = earlier
+            && let Ok(Ok(_)) = timeout(SURVIVOR_PATIENCE, earlier.probe()).await
+        {
+            let mut state = self.state.lock();
+            if state.round == round {
+                state.outlasted = state.outlasted.max(connections);
+            }
+        }
     }
 
     /// Has a reading judged, and writes the note if one is due.
@@ -429,7 +453,7 @@ impl State {
         if answer.is_replaced || answer.identity != probe.identity {
             self.round += 1;
             self.judged.clear();
-            self.outlasted = 0;
+            (self.last_judged, self.outlasted) = (None, 0);
             self.judge.witness(0);
             self.evidence = Evidence::starting_at(answer.revision.0);
             self.evidence_era = probe.era.next();
@@ -494,6 +518,7 @@ impl State {
             is_note_too_old: self.keeps_witness && is_note_too_old,
             ..taken.reading
         };
+        self.last_judged = Some(server.clone());
         let server = server.id;
         self.unchecked.take_if(|it| *it == server);
         self.judged.retain(|it| *it != server);

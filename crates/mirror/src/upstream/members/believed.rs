@@ -20,6 +20,7 @@ pub struct ServerId {
     run: Run,
 }
 
+#[derive(Clone)]
 pub struct Server {
     pub id: ServerId,
     identity: HistoryId,
