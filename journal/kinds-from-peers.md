@@ -31,7 +31,7 @@ A cache gives from the kind's own history, which holds only what it would serve 
 | Each cache replays a share | kube-apiserver gives one cache three watches at once already, and is the limit. More readers add only a slow one |
 | Pass the replay on before it is linked | Each taker would read etcd and fetch again. Those were the slow steps |
 | A ranking of the peers, in place of a key in etcd | It needs an answer from every peer, and may pick the slow one. The first to claim is usually the quickest |
-| The channel of [the stored bytes](read-once.md) | Its token shows a right to etcd, which does not cover decrypted secrets |
+| The channel of [the stored bytes](read-once.md) | Its offer shows a right to etcd, which does not cover decrypted secrets |
 | A claim for every kind | Two round trips to etcd cost more than a list or a replay of under 256 objects. Those are still read by each cache that starts with the others |
 
 ## Why it is right

@@ -88,7 +88,9 @@ def check(rig):
     served = json.loads(body)["items"][0]["spec"]["nodeName"]
     counts = [metric(FULL, f"tidemark_cache_{it}_total") for it in ("keys_from_peers", "wrong_peer_copies")]
     print(f"revisions {head(A)} and {head(B)}; keys from peers and wrong copies: {counts}; cache 1 serves {served}")
-    return [] if served == "in-a" else [f"a consistent list at the cache of etcd A shows a pod on {served}, which only etcd B has ever held"]
+    return (
+        [] if served == "in-a" else [f"a consistent list at the cache of etcd A shows a pod on {served}, which only etcd B has ever held"]
+    )
 
 
 main(check)

@@ -10,7 +10,7 @@ import socket
 import threading
 import time
 
-from alone import BROKEN, begin
+from alone import begin
 from etcdrig import *
 
 RELAY = BASE + 9
