@@ -79,7 +79,23 @@ After 30 s at 3,000 writes a second the margin is about a second, so a miss has 
 | Lists of a kind, and replays of pods, beside a running cache | One each | None | `TestGatewayBesideARunningCacheNeedsNeitherAListNorAReplay` |
 
 That machine was at a load of 300, so its times say nothing. One of the three caches was refused by the reader, which had yet to read kube-apiserver's client authorities, and fetched for itself.
-The changes were not timed one by one.
+
+The next figures are from 30 s away, with 100 nodes, 30,000 pods and 800 writes a second. Both builds ran at the same time on 32 busy cores, once, and ours had no LTO.
+
+| | 0.7.0 | def8045b |
+| --- | --- | --- |
+| The replay has ended, s after the start | 1.8 | 1.5 |
+| All caches have the past, s | 3.9 | 3.0 |
+| Nodes fresh, p99; the controller, s | 5.0; 8.1 | 4.4; 8.2 |
+| Objects that kube-apiserver listed or replayed | 85,070 | 56,774 |
+| What etcd sent, in copies | 3.9 | 1.45 |
+| The caches' processor time until fresh, s | 14.3 | 19.1 |
+
+With 300 nodes on 8 saturated cores, one run after the other, our nodes took 11 to 19 s in four runs, against 7.5 and 9.5 before. Other work on the machine differed by a factor of two between runs,
+and those builds had the first race, so this shows a risk and no more: where cores are short, overlapping the steps gains nothing. The changes were not timed one by one.
+
+**What is left** is the 1.5 s from the end of that replay to the last taker: 0.5 to link it, 0.3 for the matcher on one core, and 0.7 to compress it for each taker and decode it. Each still waits for the
+whole of the step before. A controller also gets no event until the whole past is there, and then takes as long again to decode it. Kinds from peers are not in the seeded simulation.
 
 ## What failed
 
