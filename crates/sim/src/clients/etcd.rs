@@ -19,6 +19,10 @@ impl From<Status> for Setback {
             Code::OutOfRange if status.message().ends_with("has been compacted") => Self::TooOld,
             Code::OutOfRange if status.message().ends_with("a future revision") => Self::TooNew,
             Code::NotFound if status.message().ends_with("lease not found") => Self::Retry,
+            // A server's clock has jumped, or the connection stalled, between a request's head and its message.
+            Code::DeadlineExceeded if status.message().ends_with("did not arrive in time") => {
+                Self::Retry
+            }
             Code::Unavailable | Code::ResourceExhausted => Self::Retry,
             _ if is_from_transport => Self::Retry,
             _ => Self::Unexpected(status.to_string()),
