@@ -77,3 +77,7 @@ For comparison, a whole new fleet listed from running caches in 13.5 s at p99.
 
 **A first attempt never got to a storm.** One kube-apiserver's host held back a quarter of its cores, and it could not keep up with the writes. Four caches had chosen it for their watch of the pods.
 It ended those watches every few seconds, and they reopened them at the same server for minutes, up to 283,000 changes behind, while the other two were current. Two nodes and a controller had not synced after 180 s.
+
+## With one copy and one past
+
+The second question for these machines: **what sets the time once caches share their copy and their past, and is the cliff gone?** Both depend on links and on kube-apiservers of full size.
