@@ -72,6 +72,15 @@ After 30 s at 3,000 writes a second the margin is about a second, so a miss has 
 
 ## What was measured
 
+The row `capped` on 32 quiet cores, as medians of three runs. That build also [shares the copy](read-once.md), and still had the first race.
+
+| | 0.7.0 | ba3a3508 | Ratio; the goal |
+| --- | --- | --- | --- |
+| Nodes fresh, p99, s | 17.6 (17.3 to 18.3) | 8.3 (7.4 to 9.6) | 0.47; 0.35 |
+| The controller, s | 17.9 (17.1 to 17.9) | 13.5 (11.7 to 14.2) | 0.75; 0.5 |
+| Write p99, ms | 122 (97 to 159) | 150 (148 to 172) | **Worse** |
+| An administrator's slowest list, s | 2.0 | 3.1 | **Worse**, and not traced |
+
 | | 0.7.0 | With peers | How |
 | --- | --- | --- | --- |
 | Lists and fetches at kube-apiserver, after all caches and kube-apiservers missed 5,400 writes to 20,000 pods | 16,061 | 8,563 | `compat/bench nodes -restart all -outage 15s`, three caches, def8045b, one run each |
