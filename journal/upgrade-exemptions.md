@@ -70,10 +70,10 @@ Single runs of `compat/bench nodes`, with 400 nodes, 12,000 pods and 100 writes 
 | 4e246eec, a kind leaves a process that refuses dials, and later commits | 0%; 0% | 2.9 | 2.3 |
 
 Before the last, a kube-apiserver that was shutting down kept the cache's watch for 3 s but refused its fetches, which stalled services at every plain restart too.
-With `upgrade` on 0625177b, only the informers of CSI drivers relisted. The longest interruption had a p99 of 4.4 s, or 2.1 s for pods, and the longest wait for a write one of 1.9 s. So the goal of 2 s is not shown to be met.
+With `upgrade` on 0625177b, only the informers of CSI drivers relisted. The longest interruption had a p99 of 4.4 s, or 2.1 s for pods, and the longest wait for a write one of 1.9 s.
 With `-restart all` as well, on 4e246eec, all informers of CSI drivers relisted, 2.5% of those of endpoint slices, 0.5% of those of pods, and no others. Probably those had been handed off by the last old cache between T and S.
 
-On 32 quiet cores, with 5,000 nodes, the first design had 14.7% of the pods' informers relist and no others, and a p99 of 3.6 s.
+On 32 quiet cores, with 5,000 nodes, the first design had 14.7% of the pods' informers relist and no others, and a p99 of 3.6 s. On ba3a3508 none relisted, and the p99 was 2.95 s, which misses the goal of 2 s. Each is one run of `relabel`.
 
 ## What is left
 
