@@ -347,6 +347,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A witness that ends in deletions misses a rollback](late_cache_misses_rollback_after_deletions.md)
 - [A key that is put and deleted in one revision makes a power cut look like a rollback](put_and_delete_raises_false_alarm.md)
 - [A restart in front of a full etcd empties the witness](full_etcd_empties_witness.md)
+- [A restart makes a cache forget that it has served a peer's wrong copy](restart_forgets_wrong_peer_copy.md) (**open**)
 - [A cache that slept through two rollbacks of etcd resumes a watch from the history in between](paused_cache_resumes_across_two_rollbacks.md) (**open**)
 - [With only the API, a cache misses a restore of etcd if the objects that differed have been written again](later_write_hides_etcd_restore.md)
 - [With only the API, a watcher that changes caches during the comparison after a restore keeps a lost object](unchecked_event_hides_restore_from_watcher.md)
