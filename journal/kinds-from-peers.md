@@ -3,6 +3,8 @@
 **Result.** In front of kube-apiserver, a starting cache takes each kind's objects and past from another cache, with the replaced versions, in compressed blocks. Beside a running cache it neither lists nor replays.
 Among caches that start together, one reads for all. The decision stands, and supersedes the sharing in [one replay](one-replay.md).
 
+**At full size the replay still fell short in two storms of three** (7cebea7a). The nodes' p99 was then 53 s, and otherwise 19, against 81 and 88 before. See [where the time goes](where-the-time-goes.md#with-one-copy-and-one-past).
+
 ## The problem
 
 [At full size](where-the-time-goes.md) the pods' past set the time, and not the copy of etcd. It came in five steps, one after the other:

@@ -3,6 +3,8 @@
 **Result.** Stock Kubernetes carries 20,000 nodes behind the caches. In two storms on a release build, all 300,004 informers held what was written. Under 1% relisted, and the controllers were fresh within 30 s.
 **The nodes took 27 s against a goal of 10, and an administrator's slowest read 5 and 12 s against 1.** 8,000 nodes took 14 s against 5. The copy of etcd alone takes about as long as the goal allows, and a slow cache sets the p99.
 
+[Later runs](where-the-time-goes.md) found that the past sets the time, and not the copy.
+
 ## The questions for more machines
 
 1. **Do 8,000 stock nodes with 400,000 pods and 3,000 writes a second resume within 5 s after an outage of 30 s?**

@@ -3,6 +3,9 @@
 **Result, which stands.** When a kind's watch is half a second late, the cache opens a second one at another kube-apiserver with the same defaults, and
 fetches wherever it gets an answer. With 200 nodes, 99% are fresh 3.1 to 4.4 s after a machine dies, and 3.6 s after one freezes. The goals are 5 and 8 s.
 
+**With 5,000 nodes the goal for a dead machine is missed.** On 32 quiet cores, in one run each, their p99 was 8.9 s at 3bc84a2e and 36.0 s on 0.7.0. The median rose from 0 to 6.9 s, so nodes at the other machines went stale too.
+[The other figures](where-the-time-goes.md#on-one-machine) are with those of the main job.
+
 ## The problem
 
 [The balancer](silent-caches.md) tells a lost machine's clients after 2.5 s, but the fleet was fresh only after 13.6 s if the machine died, and 15.3 s if it froze.

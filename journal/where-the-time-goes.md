@@ -1,7 +1,8 @@
 # Where the time goes
 
-**Result.** At 22298ec6, 20,000 stock nodes were fresh after 27, 29 and 86 s at p99, where the machines allow about 3.5. The caches mostly waited, and **what they waited for was the pods' past, not the copy.**
-In the third of those storms, and in the only one on 0.7.0, the oldest third of that past was lost, and nearly every informer of pods listed again. Every informer ended with the right contents.
+**Result.** With caches that share their copy and their past (7cebea7a), 20,000 stock nodes were fresh after **19, 53 and 53 s** at p99. On the same machines 22298ec6 took 81 and 88 s, and on faster ones 27, 29 and 86.
+The goal is 10 s, and the limit about 3.5. **What sets the time is kube-apiserver's replay of the pods' past.** It takes 8 s and more, and in 7 of the 10 storms with 30 s away it lost its oldest part, so that informers of pods listed again.
+Every informer ended with the right contents in every storm. [What stands in the way](#what-stands-in-the-way) is at the end.
 
 ## The question for more machines
 
@@ -81,3 +82,84 @@ It ended those watches every few seconds, and they reopened them at the same ser
 ## With one copy and one past
 
 The second question for these machines: **what sets the time once caches share their copy and their past, and is the cliff gone?** Both depend on links and on kube-apiservers of full size.
+
+These were two new sets of 35 machines, both slower than the first: with no fault, the three kube-apiservers took 10 to 18 of their 24 cores, against 8 to 16. We did not count the limit again for them.
+The columns below are from the second set, in this order, with a new fleet each time.
+
+| Seconds after the start: half, 90%, the last | 7cebea7a, first storm | Second | Third | 22298ec6 | Again |
+| --- | --- | --- | --- | --- | --- |
+| Caches: the copy | 8.3, 11.5, 11.5 | 7.6, 10.3, 10.3 | 7.7, 10.7, 10.7 | 13.0, 18.0, 18.0 | 14.7, 18.3, 18.3 |
+| Caches: the pods' list, or the proof that they need none | The first at 45.4 | 17.0, 20.4, 20.4 | The first at 31.5 | After 45 | After 45 |
+| One cache: kube-apiserver's replay, and the revisions that it lost | 15.1; 29,000 | 12.9; none | 15.4; 24,000 | 16.6; 33,000 | 14.5; 27,000 |
+| Caches: the past | Short | 16.5, 19.2, 19.2 | Short | Short | Short |
+| Nodes: handshakes | 5.5, 10.8, 16.5 | 5.7, 10.9, 17.3 | 6.2, 12.0, 18.0 | 5.0, 10.8, 24.0 | 5.1, 10.5, 25.8 |
+| Nodes: the watches that need no pods | 9.3, 12.9, 16.5 | 8.3, 12.1, 19.0 | 7.8, 12.7, 20.1 | 6.8, 13.0, 24.5 | 7.9, 14.0, 27.9 |
+| Nodes: rights to secrets and config maps | 10.6, 12.2, 16.2 | 9.6, 11.1, 18.0 | 9.7, 11.9, 20.2 | 15.2, 17.3, 23.6 | 16.7, 18.1, 28.2 |
+| Nodes: all watches open | 49.3, 50.9, 55.8 | 16.9, 18.7, 19.3 | 40.7, 45.3, 60.8 | 66.2, 76.7, 85.9 | 82.1, 85.6, 103.3 |
+| **Nodes: fresh** | **50.4, 51.7, 57.9** | **17.3, 18.8, 20.4** | **42.1, 47.1, 60.8** | **66.6, 76.9, 85.9** | **82.9, 85.6, 103.3** |
+| Their p99, and its ratio to the limit | 52.6; 15 | 19.3; 5.5 | 52.9; 15 | 81.1; 23 | 88.3; 25 |
+| Add-ons: fresh | 50.7, 52.3, 57.1 | 19.2, 20.4, 23.1 | 42.8, 48.3, 59.7 | 67.5, 73.3, 82.7 | 74.7, 80.3, 94.7 |
+| The last controller | 98.2 | 27.0 | 96.9 | 113.6 | 129.2 |
+| Informers of pods that listed again, % | 100 | 0.01 | 100 | 100 | 100 |
+| Writes: typical, p99, ms | 14, 574 | 27, **1,020** | 13, 192 | 13, **1,016** | 15, 782 |
+| An administrator's gets: the same | 64, 2,862 | 110, 2,293 | 71, 3,674 | 62, 912 | 62, 2,074 |
+| Lists of a namespace: the same | 203, 6,226 | 927, 6,828 | 185, 5,973 | 551, 4,362 | 556, 4,447 |
+
+**The best storm is not a valid run:** its write p99 from the start on was just over a second, and etcd refused 4,603 writes at first. From the kill on it was 796 ms. We have not traced that. An administrator's slow gets and lists did not gain, and most got worse.
+
+| The second storm, until 90% were fresh: share of all cores | Computing | Sending | On disk | Held by the host | Waiting | Each sent, MB/s | What they waited for |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| etcd | 41% | 10% | 3% | 1% | 45% | 81 | Requests |
+| kube-apiserver | 70% | 7% | 0% | 3% | 19% | 27 | Little: they were the busiest tier |
+| Caches | 53% | 13% | 0% | 2% | 32% | 34 | The replay, and then the one cache that had it |
+| Nodes | 38% | 9% | 0% | 5% | 49% | 3 | The caches |
+| Controllers | 8% | 2% | 0% | 1% | 90% | 0 | The caches |
+
+| The second storm: a node's last informer waited, mean s | For a connection | For an answer | For its events | In pauses | Which it was |
+| --- | --- | --- | --- | --- | --- |
+| The first 90% | 4.1 | 11.5 | 0.5 | 0.8 | That of the pods, nearly always |
+| The last 10% | 4.5 | 13.4 | 0.4 | 0.9 | At the two healthy caches that needed a second round of the past |
+| The last 1% | 4.6 | 13.1 | 0.8 | 0.9 | The same. Over a third were on two of the 40 workers |
+
+**The last ones were last** because they waited for others. The slow cache no longer makes the tail, which fell from 6 and 8 s to 1.6. In the storms that lost the past, the last were at the caches that got the pods last.
+
+**A build in between made the cliff worse.** It was 91d88820 with the three commits that became be9ce023, and asked all kube-apiservers at once for whatever was about to be forgotten. That was our own advice after the first table.
+On the first of the two sets it still lost 29,500 revisions. Gaps were then read from etcd, the write p99 was 10 s, and the list of the pods took 80 s. The nodes' p99 was 147 s, and no controller was fresh within 200 s.
+After an outage of only 20 s it took 20.2 s, and kube-apiserver listed or replayed 3.6 million objects, against 1.3 before. 3d6d84df races less, and e8dc4683 reads no such gap.
+
+## What stands in the way
+
+| Obstacle | The measurement |
+| --- | --- |
+| **kube-apiserver replays too slowly for what it keeps** | It forgets 3,000 changes a second, with 4 s to spare. In the first storm on 7cebea7a, its watches gave 800 to 2,200 a second each during the first 6 s, and some gave none. The whole replay took 11.7 s in the best storm, of 19.3 |
+| **A past that is short costs far more than a relist** | The caches knew by 16 s that it was. But they had the pods only after 31 to 48 s, by a list of 29 s or by fetching versions. A new fleet lists from running caches in 13.5 s |
+| The past is handed on only once it is whole | From 12.9 s to 16.5, and a second round until 17.9 |
+| Handshakes | Nine for a node, and 90% had finished at 11 s. Nodes would not be fresh before that even with no past to wait for |
+| The copy is at three times its limit | 7.3 to 7.7 s against 2.5, though etcd's links are no longer full |
+
+No tuning of the replay will reach 10 s on these machines, because it depends on a saturated tier, and on a window that the outage nearly uses up.
+The past has to come from something that outlives the caches, or has to be shown without kube-apiserver. kube-apiservers with more cores might replay in time, but our largest machine has 8.
+
+## On one machine
+
+`scripts/release-figures` on 32 quiet cores. The builds took turns. With a range, a figure is the median of three runs, and otherwise one run.
+
+| Row | Figure | 0.7.0 | Newer | Build |
+| --- | --- | --- | --- | --- |
+| `capped` | Nodes' p99, s | 17.6 (17.3–18.3) | 8.3 (7.4–9.6) | ba3a3508 |
+| | The controller, s | 17.9 (17.1–17.9) | 13.5 (11.7–14.2) | |
+| | Copies that etcd sent | 3.85 (3.84–3.85) | 1.35 (1.34–1.39) | |
+| | Write p99, ms | 122 (97–159) | **150** (148–172) | |
+| | An administrator's slowest list, s | 2.0 (1.7–2.2) | **3.1** (1.4–3.6) | |
+| | The caches' cores with no fault | 2.93 (2.84–2.93) | 2.79 (2.74–2.91) | |
+| `relabel` | Informers that listed again, %; p99 interruption, s | Not run | 0.00; 2.95 | ba3a3508 |
+| | Informers of pods that listed again, % | | 14.7 | 3bc84a2e |
+| `real-pinned` | Resume; relist, s | 33.3; 28.6 | 8.0; 21.6 | 3bc84a2e |
+| `dead-machine` | Nodes fresh: median, p99, last, s | 0, 36.0, 37.5 | **6.9**, 8.9, 25.4 | 3bc84a2e |
+| | Informers that listed again, %; write p99, ms | 0.00; 1,106 | 0.13; 1,111 | |
+| `calm-1000` | Cores of the caches; of all tiers | 0.76; 3.27 | 0.72; 3.10 | 3bc84a2e |
+| `10gb` | Resume: agents, controllers, s | 0.51, 1.27 | 0.49, 1.24 | 3bc84a2e |
+| | Relist, likewise | 4.3, 22.5 | 3.5, 18.7 | |
+| | Cores with no fault: caches, stores | 7.7, 7.9 | **8.6**, 6.1 | |
+
+`stock`, `outage`, `six-caches`, `join`, `frozen-machine`, `upgrade` and `footprint` were not run on quiet cores.
