@@ -2,7 +2,8 @@
 
 One of etcd's three members is cut off from its peers. A client lists `kept` and `lost` at a cache, which is then paused. The other two members start from
 older copies of their disks, the third rejoins them, and etcd passes the client's revision. The cache must list what etcd has, and refuse the resume.
-CONTROL=1 restarts the third member too. RESTART=1 restarts the cache in place of pausing it. AWAKE=1 leaves it running. It needs root and nft.
+CONTROL=1 restarts the third member too. RESTART=1 restarts the cache in place of pausing it. AWAKE=1 leaves it running.
+ONE=1 sets only the first member's disk back, and leaves the second dead. It needs root and nft.
 """
 
 import os
@@ -17,6 +18,7 @@ from plain_settings import CONTROL, listed, resumed
 
 RESTART, AWAKE = os.environ.get("RESTART"), os.environ.get("AWAKE")
 PORT, TWO, THIRD = ETCDS[0], ETCDS[:2], ETCDS[2]
+BACK = TWO[:1] if os.environ.get("ONE") else TWO
 # The third member runs in the group BASE, by which the firewall knows its packets.
 CUT = f"""table inet cut{BASE} {{ chain out {{ type filter hook output priority 0;
     tcp dport {THIRD + 3} reject with tcp reset; tcp sport {THIRD + 3} reject with tcp reset;
@@ -52,14 +54,14 @@ def check(rig):
         rig.kill(cache) if RESTART else cache.send_signal(signal.SIGSTOP)
     rig.kill(*two, *[third] * CONTROL)
     subprocess.run(["nft", "delete", "table", "inet", f"cut{BASE}"], check=True)
-    for port in TWO:
+    for port in BACK:
         shutil.rmtree(rig.dir / f"e{port}")
         (rig.dir / f"copy{port}").rename(rig.dir / f"e{port}")
-    for port in TWO + [THIRD] * CONTROL:
+    for port in BACK + [THIRD] * CONTROL:
         spawn_etcd(rig, port, ETCDS)
     if AWAKE:
         need(until(lambda: Kv(THIRD).call("KV/Put", f1="/registry/pods/ns/new0", f2=pod("new0")), 30), "no write")
-    [healthy(port) for port in ETCDS]
+    [healthy(port) for port in [*BACK, THIRD]]
     [put(f"new{number}") for number in range(3)]
     rig.cache(FULL) if RESTART else cache.send_signal(signal.SIGCONT)
     need(until(lambda: "new2" in (names(FULL) or []), 40), "the cache does not list")

@@ -130,7 +130,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Wrong answer
 
-- [A lagging member of etcd vouches for a rollback of the others](lagging_member_vouches_for_rollback.md) (**open**)
+- [A lagging member of etcd vouches for a rollback of the others](lagging_member_vouches_for_rollback.md)
 - [On a quiet etcd, a client of a rejected copy resumed](wrong_peer_copy_is_resumed.md)
 - [A cache copied from the cache of a cloned etcd](peer_of_cloned_etcd_gives_copy.md)
 - [A cache served one tenant's objects under another's path](record_forgets_its_tenant.md)

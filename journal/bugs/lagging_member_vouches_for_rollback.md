@@ -1,14 +1,22 @@
 # A lagging member of etcd vouches for a rollback of the others
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of the copies between caches. 0.7.0 has it too.
 
 **How it showed.** One of three members is cut off from the others, which take a write that a cache sees. Those two start from older disks, and the third rejoins them without a restart. The cache then serves the lost write in consistent lists and resumes, and lacks the one that took its revision.
-By the tester's account, a new cache copies that state from it, and its check passes. Restarting the caches with `--peers never` mends them, and their clients have to list again.
+By the tester's account, a new cache copies that state from it, and its check passes.
 
 **Cause.** [A run of a server is trusted](../trust.md) because it has one history. That holds, but the run need not have had all that the cache holds: this member never had the lost write. So its old connection answers, and nothing is compared.
 
-**Not tried.** Comparing the recent events whenever etcd's term has changed and the answering member is not known to have reached the cache's revision in the old term.
+**Fix.** Such a loss takes an election. So before a cache believes a connection's first answer in a Raft term, that member has to replay the cache's latest events, up to 64. If they differ, it counts as rolled back.
+Terms are compared for each connection, since older disks can reach a term for the second time.
 
-**Test.** `bugs/scripts/lagging_member_vouches_for_rollback.py`, which is expected to fail. It needs root and `nft`.
+**Test.** `a_member_that_kept_running_and_never_had_the_lost_write_hides_no_rollback`, and `bugs/scripts/lagging_member_vouches_for_rollback.py`, which needs root and `nft`.
+
+**Cost.** One short watch from the past for each member and election, and no comparison of the state. The first probe after an election waits for it, and etcd serves such watches every 100 ms.
+
+**What it does not catch,** by reading:
+
+- A loss whose events etcd has compacted, or that lie over 20,000 revisions back, when the cache next asks.
+- A feed that is on the lagging member when the others go, and brings more than 64 of the new history's events before any probe is answered.

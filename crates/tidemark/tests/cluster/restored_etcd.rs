@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use http_body_util::{BodyExt, Full};
+use futures::{FutureExt, StreamExt};
+use http_body_util::{BodyExt, BodyStream, Full, StreamBody};
 use serde_json::Value;
 use tidemark_mirror::restores::NOTE_KEY;
-use tidemark_proto::etcdserverpb::{RangeRequest, WatchCreateRequest};
+use tidemark_proto::etcdserverpb::{RangeRequest, WatchCreateRequest, WatchResponse};
 use tidemark_proto::v3electionpb::election_client::ElectionClient;
 use tidemark_proto::v3electionpb::{CampaignRequest, ProclaimRequest, ResignRequest};
 use tidemark_proto::v3lockpb::LockRequest;
@@ -349,4 +350,71 @@ async fn callers_take_turns_at_a_lock_behind_two_caches_while_revisions_are_refu
         store.delete(&holder).await;
     };
     tokio::join!(lock(), unlocking);
+}
+
+/// Passes a watch on to `store`, but answers a sentinel itself and for ever, as a member does that keeps running.
+async fn keep_sentinel(store: Etcd, request: http::Request<Body>) -> http::Response<Body> {
+    let (head, body) = request.into_parts();
+    let mut frames = BodyStream::new(body);
+    let first = frames.next().await;
+    let bytes = (first.iter().flatten()).find_map(|frame| frame.data_ref());
+    if bytes.is_some_and(|it| String::from_utf8_lossy(it).contains("tidemark-probe")) {
+        let created = answer_with(WatchResponse::default());
+        return created.map(|body| {
+            let message = BodyStream::new(body).take(1);
+            let requests = frames.filter_map(|_| async { None });
+            Body::new(StreamBody::new(message.chain(requests)))
+        });
+    }
+    let body = Body::new(StreamBody::new(futures::stream::iter(first).chain(frames)));
+    let answer = store.channel.oneshot(http::Request::from_parts(head, body));
+    (answer.await).unwrap_or_else(|_| Status::unavailable("").into_http())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_kept_running_and_never_had_the_lost_write_hides_no_rollback() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let (member, store) = (&cluster.stores[0], cluster.stores[0].etcd());
+    store.put_pod("kept", "n1").await;
+    member.stop().await;
+    let backup = member.copy_disk();
+    member.start();
+    member.ready().await;
+    let watched = store.clone();
+    start_cache_behind(&mut cluster, &[], move |request| {
+        match request.uri().path() {
+            path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+            "/etcdserverpb.Watch/Watch" => Break(keep_sentinel(watched.clone(), request).boxed()),
+            _ => Continue(request),
+        }
+    })
+    .await;
+    cluster.ready().await;
+    let (member, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    let lost = store
+        .put_eventually(&pod_key("lost"), pod("lost", "n1").to_string())
+        .await;
+    assert_eq!(cache.http().names(PODS).await, ["kept", "lost"]);
+
+    cache.pause();
+    member.stop().await;
+    member.restore_disk(&backup);
+    // The older disk is one term behind, and the survivor would have moved it on.
+    for _ in 0..2 {
+        member.start();
+        member.ready().await;
+        member.stop().await;
+    }
+    member.start();
+    member.ready().await;
+    let new = pod("new", "n1").to_string();
+    while store.put_eventually(&pod_key("new"), &new).await < lost + 10 {}
+    cache.resume();
+
+    let list = eventually("a list", async || {
+        Some(cache.http().get(PODS).await).filter(|it| it.status == 200)
+    });
+    let list = list.await.text();
+    assert!(!list.contains("lost"), "{list}");
+    assert_refused(cache, lost).await;
 }

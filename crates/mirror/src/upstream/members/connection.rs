@@ -59,6 +59,8 @@ pub struct Connection {
     pub greeted: ProbeResponse,
     /// The mirror's era and the server's run, when a probe on it was last trusted.
     pub trusted_at: Mutex<Option<(Era, Run)>>,
+    /// That era, and the Raft term in that answer.
+    pub trusted_in_term: Mutex<Option<(Era, u64)>>,
     /// The same as `trusted_at`, when its contents were found to differ from the mirror's.
     pub differed_at: Mutex<Option<(Era, Run)>>,
     /// Whether it was last trusted for its timelines, and not for its run.
@@ -114,6 +116,7 @@ impl Connection {
             serial: connections.fetch_add(1, SeqCst) + 1,
             greeted,
             trusted_at: Mutex::default(),
+            trusted_in_term: Mutex::default(),
             differed_at: Mutex::default(),
             has_timelines: false.into(),
             patience: Mutex::new(patience),

@@ -38,6 +38,8 @@ pub struct Answer {
     /// Whether the member is a cache, and no member of the store.
     pub is_cache: bool,
     pub member_id: u64,
+    /// The member's Raft term.
+    pub term: u64,
     pub run: Run,
     pub round_trip: Duration,
     /// Whether the history is known, or has to be assumed, to be another under the same identity.
@@ -200,6 +202,7 @@ impl Member {
     pub(super) fn trust(&self, connection: &Arc<Connection>, era: Era, answer: Answer) {
         self.trusted_run.store(answer.run.id, Relaxed);
         *connection.trusted_at.lock() = Some((era, answer.run));
+        *connection.trusted_in_term.lock() = Some((era, answer.term));
         *self.last_trusted.lock() = Some(connection.clone());
         self.has_diverged.store(false, Relaxed);
         self.note_seat(connection, answer.member_id);
@@ -404,6 +407,7 @@ impl Member {
                 store,
                 is_cache,
                 member_id: header.member_id,
+                term: header.raft_term,
                 run,
                 round_trip,
                 is_replaced: false,

@@ -6,7 +6,8 @@
 //! are down, so one run of a server has one history. A run is trusted if a trusted one answers a probe
 //! after it was seen. Otherwise it must show that it has all that the mirror holds. A single member of
 //! etcd can also split off while the others run, and keep its identity, so it must also list the
-//! cluster's members. journal/trust.md has the argument.
+//! cluster's members. After an election even a trusted run must show the mirror's latest events, since it may
+//! have lagged while the others lost them. journal/trust.md has the argument.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -217,8 +218,9 @@ impl Members {
         if answer.revision < probe.known || *connection.differed_at.lock() == this_run {
             return self.has_gone_back(member, connection, probe, answer);
         }
+        let unless_rolled_back = || self.has_recent_events(member, connection, probe, answer);
         if *connection.trusted_at.lock() == this_run {
-            return Ok(true);
+            return unless_rolled_back().await;
         }
         let roster = connection.roster.lock().clone();
         if self.has_split_off(roster.as_deref()) {
@@ -232,7 +234,7 @@ impl Members {
         let is_suspect = member.is_stray();
         let ran_beside = self.is_vouched(connection, probe.era, answer.run);
         if ran_beside && !is_suspect {
-            return Ok(true);
+            return unless_rolled_back().await;
         }
         let candidate = (!is_suspect).then(|| {
             Arc::new(Candidate {
@@ -248,10 +250,11 @@ impl Members {
         let while_it_waits = candidate.as_ref().map(Arc::downgrade).unwrap_or_default();
         *member.candidate.lock() = while_it_waits.clone();
         // All members would otherwise send their whole state at once.
-        let _turn = self.comparing.lock().await;
+        let turn = self.comparing.lock().await;
         let trusted = self.ask_trusted(probe).await;
         if trusted == Trusted::Vouch && !is_suspect {
-            return Ok(true);
+            drop(turn);
+            return unless_rolled_back().await;
         }
         *self.being_compared.lock() = while_it_waits;
         // Once the pages fill a thin link, a new connection takes seconds.
@@ -277,6 +280,38 @@ impl Members {
                 Ok(false)
             }
             Verdict::Unknown => self.doubt().map(|()| true),
+        }
+    }
+
+    /// Whether a member of a cluster that has kept running still has the mirror's latest events. One that
+    /// lagged never had them, and goes on with whatever the others bring if those lose them. That takes
+    /// an election, so each connection is asked once in each term.
+    async fn has_recent_events(
+        &self,
+        member: &Member,
+        connection: &Connection,
+        probe: Probe,
+        answer: Answer,
+    ) -> anyhow::Result<bool> {
+        let is_checked = *connection.trusted_in_term.lock() == Some((probe.era, answer.term));
+        // A cache upstream checks its own.
+        if is_checked || answer.is_cache {
+            return Ok(true);
+        }
+        let recent = self.recent.lock().clone();
+        if recent.era != probe.era {
+            return Ok(true);
+        }
+        let options = WatchOptions {
+            keys: self.keys.clone(),
+            followed: self.followed(),
+            with_previous: false,
+            is_etcd: true,
+        };
+        let replay = compare_events(&connection.channel, options, &recent, answer.revision);
+        match connection.step(replay).await? {
+            Verdict::Differs => self.has_gone_back(member, connection, probe, answer),
+            Verdict::Same | Verdict::Unknown => Ok(true),
         }
     }
 
