@@ -36,7 +36,7 @@ struct Cache {
     doubted_below: Revision,
 }
 
-/// One connection to a member of etcd. A reading is a read of the note on it, and then a status.
+/// One connection to a member of etcd. A reading is a read of the note on it, a status, and then a probe.
 #[derive(Clone)]
 pub struct Link {
     elections: Elections,
@@ -49,6 +49,8 @@ struct Seen {
     first_status: Option<u64>,
     /// The term in the note, while a reading is under way.
     noted_term: Option<u64>,
+    /// The number of the status in a reading that leaves nothing in doubt, until its probe is answered.
+    unfinished_reading: Option<u64>,
 }
 
 impl Elections {
@@ -77,6 +79,12 @@ impl Elections {
 
 impl Link {
     pub fn saw_range(&self, answer: &RangeResponse) {
+        let finished = self.seen.lock().unfinished_reading.take();
+        if let Some(status) = finished {
+            let mut state = self.elections.0.lock();
+            let cache = state.caches.entry(self.client).or_default();
+            cache.last_reading = cache.last_reading.max(status);
+        }
         if let Some(stored) = answer.kvs.iter().find(|it| it.key == NOTE_KEY) {
             let note = serde_json::from_slice::<Note>(&stored.value);
             self.seen.lock().noted_term = note.ok().map(|it| it.term);
@@ -93,7 +101,7 @@ impl Link {
         let cache = state.caches.entry(self.client).or_default();
         let has_sat_through = first_status <= cache.last_reading;
         if has_sat_through || noted_term == term {
-            cache.last_reading = state.statuses;
+            seen.unfinished_reading = Some(state.statuses);
         } else {
             state.doubted_below = state.doubted_below.max(revision);
         }
