@@ -93,6 +93,8 @@ The seeded simulation has three caches that copy each other across restores, fre
 - A running cache fetched a few old events from one that had restarted after an election, and took over its floor. So doubts are now inherited only for revisions from before the taker's own feed. It judges the later ones itself.
 - With no peer involved, a cache [doubted revisions although a member had kept answering](bugs/new_connection_hides_survivor.md).
 
+Outside its default seeds, 30403 of that test and 30373 of `the_promises_hold_in_front_of_etcd` have ended in a needless relist. Their causes were not found, and the second has no peers.
+
 ## Types
 
 `Provider` is a trait with one method, which the store and a peer both implement, and one loop fills a copy from either. `Provenance` and `NotProvided` serve kinds too.

@@ -15,6 +15,7 @@ Terms are compared for each connection, since older disks can reach a term for t
 **Test.** `a_member_that_kept_running_and_never_had_the_lost_write_hides_no_rollback`, and `bugs/scripts/lagging_member_vouches_for_rollback.py`, which needs root and `nft`.
 
 **Cost.** One short watch from the past for each member and election, and no comparison of the state. The first probe after an election waits for it, and etcd serves such watches every 100 ms.
+Over 40 moves of the leader, with writes and compactions, the slowest list of each took 170 ms at the median, against 15 ms before (unoptimized builds, a busy machine). None raised an alarm.
 
 **What it does not catch,** by reading:
 
