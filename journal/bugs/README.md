@@ -1092,3 +1092,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Rotating the audit log locked its collector out](rotation_locks_out_log_reader.md)
 - [`tidemark preflight` passed a control plane on which no cache gets ready](preflight_passes_without_group_headers.md)
 - [`tidemark preflight` took a cache for kube-apiserver](preflight_takes_cache_for_apiserver.md)
+- [A cache whose read of etcd had stalled took nothing from a peer that had a whole copy](stalled_origin_blocks_whole_peer.md)

@@ -138,9 +138,10 @@ impl Ledger {
         let first_part = (self.offset * self.part_count as f64) as usize;
         let first = self.missing.partition_point(|it| it.part < first_part);
         let in_order = || self.missing[first..].iter().chain(&self.missing[..first]);
-        let find = |counts: &dyn Fn(&Peer) -> bool| {
-            let is_counted =
-                |rank: Option<Rank>| rank.is_none_or(|it| self.peers.get(&it).is_some_and(counts));
+        let find = |counts: &dyn Fn(&Peer) -> bool, counts_origin: bool| {
+            let is_counted = |rank: Option<Rank>| {
+                rank.map_or(counts_origin, |it| self.peers.get(&it).is_some_and(counts))
+            };
             let claimed = (self.claims.iter())
                 .filter(|(other, _)| other.peer == reader.peer || is_counted(other.peer))
                 .map(|(_, keys)| keys);
@@ -152,7 +153,10 @@ impl Ledger {
                 .find_map(free)
                 .or_else(|| in_order().rev().find_map(free))
         };
-        let keys = find(&|_| true).or_else(|| find(&|peer| !peer.is_slow))?;
+        // A peer with nothing else to send repeats the origin's last pages, since the origin may have stalled.
+        let keys = (find(&|_| true, true))
+            .or_else(|| find(&|peer| !peer.is_slow, true))
+            .or_else(|| find(&|peer| !peer.is_slow, false))?;
         self.claims.insert(reader, keys.clone());
         Some(keys)
     }

@@ -109,6 +109,21 @@ fn a_peer_that_owes_nothing_is_never_slow() {
 }
 
 #[test]
+fn a_whole_peer_sends_the_keys_on_which_the_origin_has_stalled() {
+    let mut ledger = three_parts();
+    assert_eq!(claim(&mut ledger, ORIGIN), Some(range("a..d")));
+    ledger.receive(&range("d.."));
+    ledger.note_whole_peer(9);
+    wait(&mut ledger, 5000);
+    let scan = |number| Reader {
+        peer: Some(9),
+        number,
+    };
+    assert_eq!(claim(&mut ledger, scan(0)), Some(range("a..d")));
+    assert_eq!(claim(&mut ledger, scan(1)), None);
+}
+
+#[test]
 fn a_whole_peer_spares_the_origin_until_it_stalls() {
     let mut ledger = three_parts();
     assert!(claim(&mut ledger, ORIGIN).is_some());
