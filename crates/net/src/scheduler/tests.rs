@@ -407,8 +407,11 @@ impl Fleet {
         let scheduler = Scheduler::new(1);
         tokio::spawn(scheduler.clone().run());
         let (turns, mut wakers) = (Arc::<Mutex<Vec<Instant>>>::default(), Vec::new());
-        for _ in 0..1000 {
-            let (connection, turns) = (local_connection(), turns.clone());
+        // Their ports give them consecutive numbers. Their IDs would not, while other tests run.
+        for port in 1..=1000 {
+            let address = (Ipv4Addr::LOCALHOST, port).into();
+            let peer = crate::Peer::detached_at(crate::Caller::anonymous(), address);
+            let (connection, turns) = (peer.connection, turns.clone());
             let crowds = crowds.map(|watchers| Crowd::of(watchers).unwrap());
             wakers.extend(crowds.map(|it| connection.crowd_waker(&scheduler, it, &FlowId::SERVER)));
             tokio::spawn(connection.clone().run(poll_fn(move |_| {
