@@ -6,6 +6,7 @@ mod memory;
 mod outages;
 mod own_keys;
 mod reflected;
+mod replica;
 mod shown;
 
 use std::net::SocketAddr;

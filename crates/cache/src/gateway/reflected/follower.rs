@@ -20,7 +20,6 @@ use tokio_util::task::AbortOnDropHandle;
 use super::past::{Past, look_back};
 use super::source::Reflected;
 use super::writer::Writer;
-use crate::gateway::ages::Ages;
 use crate::gateway::shown::Admitter;
 
 const TICK: Duration = Duration::from_millis(250);
@@ -37,7 +36,7 @@ pub async fn follow(
     reflection: Reflection,
     settings: Settings,
 ) -> Ending {
-    let packing = run_pooled(tidemark_kv::keep_packed(kind.history.clone()));
+    let packing = run_pooled(tidemark_kv::keep_packed(kind.replica.history.clone()));
     tokio::select! {
         Err(ending) = write(&kind, writer, reflection, &settings) => ending,
         never = beat(&kind) => match never {},
@@ -60,7 +59,7 @@ async fn write(
     let (admitter, metrics) = (writer.admitter.clone(), &kind.metrics);
     let began = Instant::now();
     let mut looking_back = Fuse::<AbortOnDropHandle<Past>>::terminated();
-    let (mut batch, mut ages, mut ticks) = (Vec::new(), Ages::default(), interval(TICK));
+    let (mut batch, mut ticks) = (Vec::new(), interval(TICK));
     // These pile up until the list has come.
     let (mut watched, mut asked, mut listable) = (Vec::new(), Vec::new(), Revision(0));
     // The news of each watch whose start has yet to be compared.
@@ -68,9 +67,10 @@ async fn write(
     // The window could not keep any more of them.
     room.send_modify(|it| *it = it.saturating_add_unsigned(settings.window_limit(0)));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let give_up_below = |revision: Revision| kind.lowest.send_modify(|it| *it = revision.max(*it));
+    let give_up_below =
+        |revision: Revision| kind.replica.reach.send_modify(|it| *it = revision.max(*it));
     loop {
-        let view = writer.history.draft();
+        let view = writer.window.history.draft();
         let (is_listed, head) = (view.has_state, view.revision());
         let floor = if is_listed {
             view.floor
@@ -79,7 +79,10 @@ async fn write(
         };
         // It does not wait for the list, since kube-apiserver is forgetting the oldest changes meanwhile.
         if looking_back.is_terminated() {
-            let (wanted, lowest) = (kind.wanted_past.lock().take(), *kind.lowest.borrow());
+            let (wanted, lowest) = (
+                kind.replica.wanted_past.lock().take(),
+                *kind.replica.reach.borrow(),
+            );
             match wanted {
                 Some(wanted) if (lowest..floor).contains(&wanted) => {
                     let (range, limit) = (
@@ -113,13 +116,13 @@ async fn write(
                         News::Asked(revision, answer) => asked.push((Revision(revision), answer)),
                     }
                 }
-                if writer.history.draft().has_state {
+                if writer.window.history.draft().has_state {
                     let freed = watched.iter().map(Replayed::room_taken).sum();
                     apply(kind, &mut writer, std::mem::take(&mut watched))?;
                     room.send_modify(|it| *it = it.saturating_add(freed));
                     kind.listable.send_replace(listable);
                     for (revision, answer) in asked.drain(..) {
-                        let (view, admitter) = (kind.history.view(), admitter.clone());
+                        let (view, admitter) = (kind.replica.history.view(), admitter.clone());
                         // The head does not pass over quiet revisions that are in doubt.
                         let state = view.snapshot_at(revision.min(view.revision())).or(Err(Ending::Broken))?;
                         _ = answer.send(Box::new(|list| equals(state, admitter, list).boxed()));
@@ -129,22 +132,20 @@ async fn write(
             past = &mut looking_back, if is_listed => {
                 let Past { floor, events, lowest } = past.expect("a look back does not panic");
                 metrics.backfilled.inc_by(events.len() as u64);
-                writer.history.prepend_events(floor, events);
-                writer.history.publish();
+                writer.window.history.prepend_events(floor, events);
+                writer.window.history.publish();
                 give_up_below(lowest);
             }
-            () = kind.past_is_wanted.notified() => {}
+            () = kind.replica.nudge.notified() => {}
             // The older events have to join the window where it began when they were asked for.
             _ = ticks.tick(), if is_listed && looking_back.is_terminated() => {
-                let limit = settings.window_limit(writer.history.draft().head.bytes());
-                kind.has_short_past.store(ages.outruns_watch_cache(writer.history.draft()), Relaxed);
+                let limit = settings.window_limit(writer.window.history.draft().head.bytes());
                 // Lists may have to leave out the latest change.
                 let latest_floor = listable.max(head - 1);
-                let new_floor = ages.floor(&writer.history, settings, limit, &kind.holds).min(latest_floor);
+                let new_floor = kind.replica.next_floor(&mut writer.window, settings, limit).min(latest_floor);
                 if new_floor > floor {
-                    kind.trimmed.lock().note(writer.history.draft(), new_floor);
-                    writer.history.trim(new_floor);
-                    writer.history.publish();
+                    writer.window.trim(new_floor, &kind.replica.trimmed);
+                    writer.window.history.publish();
                     give_up_below(new_floor);
                 }
             }
@@ -159,10 +160,10 @@ async fn begin(kind: &Reflected, writer: &mut Writer, list: List, began: Instant
     );
     writer.begin(run_pooled(async move { admitter.list(list, &nothing) }).await);
     let resource = writer.admitter.collection().resource();
-    let objects = writer.history.draft().head.records().len();
+    let objects = writer.window.history.draft().head.records().len();
     tracing::info!(resource, objects, took = ?began.elapsed(), "listed a kind");
     // Resumes wait for this.
-    kind.lowest.send_modify(|_| {});
+    kind.replica.reach.send_modify(|_| {});
 }
 
 async fn equals(state: Snapshot, admitter: Admitter, list: List) -> bool {
@@ -179,9 +180,9 @@ async fn equals(state: Snapshot, admitter: Admitter, list: List) -> bool {
 }
 
 fn apply(kind: &Reflected, writer: &mut Writer, news: Vec<Replayed>) -> Result<(), Ending> {
-    let head = writer.history.draft().revision();
+    let head = writer.window.history.draft().revision();
     writer.apply(news)?;
-    let view = writer.history.draft();
+    let view = writer.window.history.draft();
     for event in view.events(head, view.revision()) {
         kind.metrics.events.inc();
         kind.metrics.replaced_bytes.inc_by(event.bytes() as u64);
@@ -193,7 +194,7 @@ async fn beat(kind: &Reflected) -> Infallible {
     let mut last_moved = (Revision(0), Instant::now());
     loop {
         sleep(TICK).await;
-        let head = kind.history.view().revision();
+        let head = kind.replica.history.view().revision();
         let is_listable = *kind.listable.borrow() >= head;
         if kind.has_listed_behind.swap(false, Relaxed)
             && !is_listable
@@ -202,18 +203,18 @@ async fn beat(kind: &Reflected) -> Infallible {
         {
             upstream.list_if_stuck_in(head.0);
         }
-        let patience = match kind.history.cursors() {
+        let patience = match kind.replica.history.cursors() {
             0 if is_listable => HEARTBEAT_WITHOUT_WATCHERS,
             _ => HEARTBEAT,
         };
         // Only a proof ends the staleness that a failed one has begun.
         let is_unproven = kind.unproven_since.lock().is_some();
-        if is_unproven || kind.history.view().revision() == last_moved.0 {
+        if is_unproven || kind.replica.history.view().revision() == last_moved.0 {
             if last_moved.1.elapsed() < patience {
                 continue;
             }
             _ = kind.view(Age::Fresh).await;
         }
-        last_moved = (kind.history.view().revision(), Instant::now());
+        last_moved = (kind.replica.history.view().revision(), Instant::now());
     }
 }

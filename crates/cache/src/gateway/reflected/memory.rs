@@ -61,11 +61,11 @@ impl Memory for ApiOnlyMemory {
     ) -> Response<Body> {
         let kind = self.kinds.kinds.read().get(kind).cloned();
         let (outcome, is_unproven) = match kind {
-            Some(kind) if lacks_first_choice(&kind.catalog.collections()[0], request) => {
+            Some(kind) if lacks_first_choice(&kind.replica.catalog.collections()[0], request) => {
                 (Err(Status::not_shown()), false)
             }
             Some(kind) => match (self.http)
-                .serve_authorized(peer, user, &kind.catalog, kind.clone(), request)
+                .serve_authorized(peer, user, &kind.replica.catalog, kind.clone(), request)
                 .await
             {
                 // Unlike a watch, a list that is too old for the window may not be for kube-apiserver.
@@ -126,7 +126,7 @@ impl Memory for ApiOnlyMemory {
     async fn finish(&self, kind: &KindName) {
         // Before its first list a kind has no watchers, and nothing that could be flushed.
         let upstream = (self.kinds.kinds.read().get(kind))
-            .filter(|it| it.history.view().has_state)
+            .filter(|it| it.replica.history.view().has_state)
             .and_then(|it| it.upstream.clone());
         if let Some(upstream) = upstream {
             _ = tokio::time::timeout(FLUSH_TIMEOUT, upstream.flush()).await;

@@ -7,25 +7,24 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_gateway::Upstream;
 use tidemark_history::{Reader, Revision};
-use tidemark_kube::{Catalog, Expiry, Read};
-use tidemark_mirror::selection::watch_topic;
+use tidemark_kube::{Expiry, Read};
 use tidemark_mirror::source::{Abilities, Age, Past, Refusal, Source, State};
-use tidemark_mirror::{BACKFILL_TIMEOUT, Hold, Holds, Index, Metrics, Trimmed, View, Watch};
+use tidemark_mirror::{BACKFILL_TIMEOUT, Hold, Index, Metrics, View, Watch};
 use tidemark_replica::CheckedRevision;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::writer::Writer;
+use crate::gateway::replica::Replica;
 
 /// How long a read waits for the kind's list and its barrier together.
 const PATIENCE: Duration = Duration::from_secs(10);
 const ENDED: Refusal = Refusal::NotYet("the cache is listing this kind again");
 
 pub struct Reflected {
-    /// It holds this one kind.
-    pub catalog: Arc<Catalog>,
-    pub history: Reader<Index>,
+    /// Its reach is the revision below which the window cannot be extended.
+    pub replica: Replica<Revision>,
     /// A source that stands for no kind has none, and proves nothing.
     pub upstream: Option<Arc<dyn Upstream>>,
     /// See [`tidemark_gateway::Reflection::defined_at`].
@@ -34,14 +33,6 @@ pub struct Reflected {
     pub listable: watch::Sender<Revision>,
     /// Whether a list has left out such changes since the last heartbeat.
     pub has_listed_behind: AtomicBool,
-    /// The window cannot be extended below this. It is sent again after each attempt.
-    pub lowest: watch::Sender<Revision>,
-    /// The lowest revision that a reader waits for the window to reach back to.
-    pub wanted_past: Mutex<Option<Revision>>,
-    pub past_is_wanted: Notify,
-    pub has_short_past: AtomicBool,
-    pub holds: Holds,
-    pub trimmed: Mutex<Trimmed>,
     pub ended: CancellationToken,
     pub metrics: Arc<Metrics>,
     pub waiting_reads: AtomicUsize,
@@ -57,18 +48,11 @@ impl Reflected {
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
         Arc::new(Self {
-            catalog: writer.admitter.catalog.clone(),
-            history: writer.history.reader(),
+            replica: Replica::new(&writer.window.history, defined_at),
             upstream,
             defined_at,
             listable: watch::Sender::default(),
             has_listed_behind: false.into(),
-            lowest: watch::Sender::new(defined_at),
-            wanted_past: Mutex::default(),
-            past_is_wanted: Notify::new(),
-            has_short_past: false.into(),
-            holds: Holds::default(),
-            trimmed: Mutex::default(),
             ended: CancellationToken::new(),
             metrics,
             waiting_reads: 0.into(),
@@ -77,10 +61,13 @@ impl Reflected {
     }
 
     async fn prove(&self) -> Option<i64> {
-        let (upstream, was_listed) = (self.upstream.as_ref()?, self.history.view().has_state);
+        let (upstream, was_listed) = (
+            self.upstream.as_ref()?,
+            self.replica.history.view().has_state,
+        );
         match upstream.pass_barrier().await {
             None if !was_listed => {
-                self.history.wait_until(|it| it.has_state).await;
+                self.replica.history.wait_until(|it| it.has_state).await;
                 upstream.pass_barrier().await
             }
             proven => proven,
@@ -96,7 +83,7 @@ impl Reflected {
                 Age::Any => 1,
             };
             _ = (self.listable.subscribe().wait_for(|it| it.0 >= revision)).await;
-            Some(self.history.wait_until(|it| it.has_state).await)
+            Some(self.replica.history.wait_until(|it| it.has_state).await)
         };
         let began = Instant::now();
         let outcome = self.ended.run_until_cancelled(timeout(PATIENCE, waiting));
@@ -122,23 +109,10 @@ impl Reflected {
 
     /// A view with a floor at or below `revision`, if that can be had.
     async fn back_to(&self, revision: Revision) -> Result<Arc<View>, Refusal> {
-        let reaching = async {
-            let mut lowest = self.lowest.subscribe();
-            loop {
-                let (is_possible, view) =
-                    (*lowest.borrow_and_update() <= revision, self.history.view());
-                if !is_possible || view.has_state && view.floor <= revision {
-                    return;
-                }
-                drop(view);
-                {
-                    let mut wanted = self.wanted_past.lock();
-                    *wanted = Some(wanted.map_or(revision, |it| it.min(revision)));
-                }
-                self.past_is_wanted.notify_one();
-                _ = lowest.changed().await;
-            }
-        };
+        let reaching = self.replica.reach_back(revision, |lowest| {
+            let view = self.replica.history.view();
+            std::future::ready(revision < lowest || view.has_state && view.floor <= revision)
+        });
         let reached = self
             .ended
             .run_until_cancelled(timeout(BACKFILL_TIMEOUT, reaching));
@@ -166,7 +140,7 @@ impl Source for Reflected {
     async fn state(&self, _: &Read, age: Age) -> Result<State, Refusal> {
         self.counted_view(age).await?;
         let listable = *self.listable.borrow();
-        let view = self.history.view();
+        let view = self.replica.history.view();
         if listable < view.revision() {
             self.has_listed_behind.store(true, Relaxed);
         }
@@ -198,16 +172,17 @@ impl Source for Reflected {
     }
 
     fn follow(&self, view: &View, read: &Read, after: Revision) -> Watch {
-        let topic = watch_topic(view, read, after);
-        (self
-            .history
-            .watch_in_group(None, topic, after, |latest| latest.has_state))
-        .into()
+        self.replica.follow(view, read, after)
     }
 
     /// kube-apiserver changes one object in a revision, so the floor's own needs no count.
     fn was_quiet_from(&self, view: &View, read: &Read, revision: Revision) -> bool {
-        revision >= view.floor || self.trimmed.lock().is_quiet_from(view, read, revision)
+        revision >= view.floor
+            || self
+                .replica
+                .trimmed
+                .lock()
+                .is_quiet_from(view, read, revision)
     }
 
     fn why_too_old(&self, revision: Revision) -> Expiry {
@@ -220,15 +195,15 @@ impl Source for Reflected {
     async fn fetch_events_of(&self, _: &View) {}
 
     fn history(&self) -> &Reader<Index> {
-        &self.history
+        &self.replica.history
     }
 
     fn hold_window(&self, revision: Revision) -> Hold {
-        self.holds.hold(revision)
+        self.replica.holds.hold(revision)
     }
 
     fn has_short_past(&self) -> bool {
-        self.has_short_past.load(Relaxed)
+        self.replica.has_short_past.load(Relaxed)
     }
 
     fn abilities(&self) -> Abilities {

@@ -64,11 +64,11 @@ impl Store for ReflectedKinds {
     }
 
     fn live_bytes(&self) -> usize {
-        self.sum(|kind| kind.history.view().head.bytes())
+        self.sum(|kind| kind.replica.history.view().head.bytes())
     }
 
     fn watchers(&self) -> usize {
-        self.sum(|kind| kind.history.cursors())
+        self.sum(|kind| kind.replica.history.cursors())
     }
 
     fn metrics(&self) -> &Metrics {
@@ -84,7 +84,7 @@ impl Store for ReflectedKinds {
             ..Report::default()
         };
         for kind in self.kinds.read().values() {
-            let view = kind.history.view();
+            let view = kind.replica.history.view();
             let unproven = kind
                 .unproven_since
                 .lock()

@@ -250,7 +250,11 @@ async fn a_second_change_of_a_published_revision_ends_every_watch() {
         ..
     } = Followed::new(Model::default(), 0);
     news.send(News::Watched(written(0, 1010))).await.unwrap();
-    let view = kind.history.wait_until(|it| it.revision().0 == 1010).await;
+    let view = kind
+        .replica
+        .history
+        .wait_until(|it| it.revision().0 == 1010)
+        .await;
     let mut watch = kind.follow(&view, &read, view.revision());
     news.send(News::Watched(written(1, 1010))).await.unwrap();
     assert_eq!(ending.await.unwrap(), Ending::Broken);
