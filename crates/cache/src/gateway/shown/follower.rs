@@ -36,7 +36,6 @@ use super::recall::recall;
 use super::second_watch::SecondWatch;
 use super::upgrade::Build;
 use super::{PATIENCE_AT_THE_END, Reach, Shown, Standing, definition, ip_families};
-use crate::gateway::ages::Ages;
 use crate::gateway::defaults::{Keys, Passage, Permit};
 use crate::timing::{BOOKMARK_INTERVAL, SHORT_BOOKMARK_INTERVAL};
 
@@ -104,7 +103,6 @@ struct Follower {
     attempts: u64,
     loss: Option<Loss>,
     refused_since: Option<Instant>,
-    ages: Ages,
     lag: Lag,
     /// Since the backlog's bytes were last counted.
     uncounted_ticks: usize,
@@ -153,7 +151,7 @@ pub async fn follow(
     };
     let mirror = shown.mirror.clone();
     let admitter = Admitter {
-        catalog: shown.catalog.clone(),
+        catalog: shown.replica.catalog.clone(),
     };
     let collection = admitter.collection().clone();
     let keys = KeyRange::prefix(collection.prefix.as_bytes());
@@ -269,7 +267,7 @@ pub async fn follow(
         permit: Permit::new(
             own_keys,
             defaults,
-            &shown.catalog.collections()[0],
+            &shown.replica.catalog.collections()[0],
             defined_at,
         ),
         held_ticks: None,
@@ -292,7 +290,6 @@ pub async fn follow(
         attempts: 0,
         loss: None,
         refused_since: None,
-        ages: Ages::default(),
         lag: Lag::default(),
         uncounted_ticks: 0,
     };
@@ -308,7 +305,9 @@ pub async fn follow(
     let is_usable = is_comparable && !may_change_at_restart && !has_moved;
     follower.looking_back = (early.filter(|_| is_usable && forgotten_below < start))
         .map(|early| early_replay::finish(follower.sources.clone(), early).boxed());
-    let packing = run_pooled(tidemark_kv::keep_packed(follower.shown.history.clone()));
+    let packing = run_pooled(tidemark_kv::keep_packed(
+        follower.shown.replica.history.clone(),
+    ));
     let give_up = follower.shown.give_up.clone();
     let looking = follower.second_watch.keep_looking();
     let ending = tokio::select! {
@@ -325,7 +324,7 @@ pub async fn follow(
             "a kind's history cannot go on; listing it again"
         );
         follower.shown.end();
-        follower.matcher.abandon();
+        follower.matcher.window.abandon();
     }
     ending
 }
@@ -367,7 +366,7 @@ impl Follower {
                 () = self.cursor.ready(), if self.held_ticks.is_none() => {}
                 () = definition::confirmation(&mut self.definition) => {}
                 () = self.permit.next_verdict() => {}
-                () = self.shown.nudge.notified() => {}
+                () = self.shown.replica.nudge.notified() => {}
                 Some((want, fetched)) = self.fetches.next() => {
                     self.failed_fetches += usize::from(matches!(fetched, Err(Unfetched::Failed)));
                     self.matcher.take_fetched(want, fetched)?;
@@ -564,7 +563,7 @@ impl Follower {
             floor: view.floor,
             quiet_from: quiet.from,
             lowest: self.matcher.lowest(),
-            why_no_lower: self.matcher.why_no_lower(),
+            why_no_lower: self.matcher.window.why_no_lower,
             forgotten_below: match quiet.may_be_longer {
                 true => self.forgotten_below,
                 false => Revision(i64::MAX),
@@ -585,7 +584,7 @@ impl Follower {
         };
         (self.shown.is_recalling).store(self.recalling.is_some(), Relaxed);
         // Under the lock, so that nobody sees the view without what is known of its past.
-        self.shown.reach.send_if_modified(|known| {
+        self.shown.replica.reach.send_if_modified(|known| {
             self.matcher.publish();
             std::mem::replace(known, reach) != reach
         });
@@ -607,7 +606,7 @@ impl Follower {
             self.matcher.want_window();
         }
         if self.looking_back.is_none() {
-            let wanted = self.shown.wanted_past.lock().take();
+            let wanted = self.shown.replica.wanted_past.lock().take();
             self.looking_back = wanted.and_then(|wanted| self.look_back(wanted));
         }
         let awaits_list = !self.matcher.draft().has_state
@@ -702,18 +701,16 @@ impl Follower {
         self.second_watch.tick(head, self.matcher.last_pending());
         let limit = self.settings.window_limit(self.matcher.stored().bytes());
         if let Some(comparisons) = &mut self.comparisons {
-            let interval = match self.shown.has_short_past.load(Relaxed) {
+            let interval = match self.shown.replica.has_short_past.load(Relaxed) {
                 // Such a kind has no margin in kube-apiserver's watch cache to spend on a delay.
                 true => SHORT_BOOKMARK_INTERVAL,
                 false => BOOKMARK_INTERVAL + BOOKMARK_DELAY,
             };
-            let oldest_bookmark = self.ages.head_before(interval);
+            let oldest_bookmark = self.matcher.window.ages.head_before(interval);
             let oldest_bookmark = oldest_bookmark.unwrap_or(self.start);
             comparisons.tick(&self.matcher, &self.shown.mirror, oldest_bookmark);
         }
         self.trim(limit);
-        let is_busy = self.ages.outruns_watch_cache(self.matcher.draft());
-        self.shown.has_short_past.store(is_busy, Relaxed);
         self.measure_lag();
         self.uncounted_ticks += 1;
         if self.uncounted_ticks * EVENTS_COUNTED_PER_TICK < self.matcher.backlog().0 {
@@ -772,15 +769,11 @@ impl Follower {
         let start = self.matcher.draft().floor;
         let is_past_due = self.looking_back.is_some() || self.matcher.past_floor() < start;
         if is_past_due && self.matcher.lowest() < start {
-            self.ages.expect_past();
+            self.matcher.window.ages.expect_past();
         }
-        let floor = (self.ages).floor(
-            self.matcher.history(),
-            &self.settings,
-            limit,
-            &self.shown.holds,
-        );
-        self.matcher.trim(floor, &self.shown.trimmed);
+        let floor =
+            (self.shown.replica).next_floor(&mut self.matcher.window, &self.settings, limit);
+        self.matcher.trim(floor, &self.shown.replica.trimmed);
     }
 }
 

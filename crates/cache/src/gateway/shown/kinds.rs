@@ -36,7 +36,10 @@ impl ShownKinds {
     /// Counts the clients' watchers, given those of the mirror, which include each kind's follower.
     pub fn watchers(&self, of_mirror: usize) -> usize {
         let kinds = self.0.read();
-        let of_kinds: usize = kinds.values().map(|kind| kind.history.cursors()).sum();
+        let of_kinds: usize = kinds
+            .values()
+            .map(|kind| kind.replica.history.cursors())
+            .sum();
         of_mirror.saturating_sub(kinds.len()) + of_kinds
     }
 
@@ -55,7 +58,10 @@ impl ShownKinds {
         report.watchers = self.watchers(report.watchers);
         report.stalled_kind = self.longest_stall().map(|(_, resource)| resource);
         for kind in self.0.read().values() {
-            let (view, collection) = (kind.history.view(), &kind.catalog.collections()[0]);
+            let (view, collection) = (
+                kind.replica.history.view(),
+                &kind.replica.catalog.collections()[0],
+            );
             report.malformed_values += view.indexes.all_keys(malformed_topic(collection)).count();
             report.foreign_values += view.indexes.all_keys(foreign_topic(collection)).count();
         }

@@ -20,6 +20,7 @@ use super::admit::{Admitter, Listed};
 use super::comparison::Unlike;
 use super::quiet::Quiet;
 use super::replayed::ShownVersions;
+use crate::gateway::replica::Window;
 
 /// An event that the watch has not shown after this many ticks is fetched by itself, unless the
 /// watch is still bringing earlier ones. Fetches would only slow a busy kube-apiserver further.
@@ -67,7 +68,7 @@ pub struct Want {
 }
 
 pub struct Matcher {
-    history: History<Index>,
+    pub window: Window,
     admitter: Admitter,
     /// The store's state after all of `pending`.
     stored: Snapshot,
@@ -76,9 +77,6 @@ pub struct Matcher {
     /// The store's events from after `past_floor` up to the history's floor, oldest first.
     past: VecDeque<Event>,
     past_floor: Revision,
-    /// The window cannot be extended below this.
-    lowest: Revision,
-    why_no_lower: Expiry,
     quiet: Quiet,
     /// As of the history's head.
     unlike: Unlike,
@@ -127,14 +125,12 @@ impl Matcher {
         history.restart(History::without_state(mirror.identity, start, index));
         history.keep_track_of_forgotten();
         Self {
-            history,
+            window: Window::new(history),
             admitter,
             stored: Snapshot::from_sorted(start, []),
             pending: VecDeque::new(),
             past: VecDeque::new(),
             past_floor: start,
-            lowest: Revision(0),
-            why_no_lower: Expiry::Window,
             quiet: Quiet::after(start),
             unlike: Unlike::default(),
             shown: BTreeMap::new(),
@@ -159,21 +155,13 @@ impl Matcher {
 
     /// The history, with the changes that [`Matcher::publish`] has yet to show.
     pub fn draft(&self) -> &View {
-        self.history.draft()
+        self.window.history.draft()
     }
 
     pub fn publish(&mut self) {
         if std::mem::take(&mut self.has_changed) {
-            self.history.publish();
+            self.window.history.publish();
         }
-    }
-
-    /// Tells every watcher that it is too old.
-    pub fn abandon(&mut self) {
-        let (view, catalog) = (self.draft(), self.admitter.catalog.clone());
-        let index = Index::assemble(catalog, Vec::new());
-        let empty = History::without_state(view.identity, view.revision(), index);
-        self.history.restart(empty);
     }
 
     pub fn stored(&self) -> &Snapshot {
@@ -190,11 +178,7 @@ impl Matcher {
 
     /// The window cannot be extended below this.
     pub fn lowest(&self) -> Revision {
-        self.lowest
-    }
-
-    pub fn why_no_lower(&self) -> Expiry {
-        self.why_no_lower
+        self.window.lowest
     }
 
     /// Every event after this revision is in the window, or on its way there.
@@ -246,7 +230,7 @@ impl Matcher {
 
     /// Takes the kind's events from after `floor` up to [`Matcher::past_floor`].
     pub fn name_past(&mut self, floor: Revision, events: Vec<Event>) {
-        let window = self.history.draft();
+        let window = self.window.history.draft();
         let replaced = window.events(window.floor, window.revision());
         for record in replaced.filter_map(|event| event.previous.clone()) {
             self.shown.insert(id_of(&record), Shown::Admitted(record));
@@ -265,9 +249,7 @@ impl Matcher {
 
     /// Gives up on the events up to `revision`.
     pub fn limit_past(&mut self, revision: Revision, why: Expiry) {
-        if revision > self.lowest {
-            (self.lowest, self.why_no_lower) = (revision, why);
-        }
+        self.window.limit_past(revision, why);
         self.past_floor = self.past_floor.max(revision.min(self.draft().floor));
         self.past.retain(|event| event.revision > revision);
     }
@@ -382,7 +364,7 @@ impl Matcher {
         }
         self.move_head();
         while self.take_past() {}
-        let view = self.history.draft();
+        let view = self.window.history.draft();
         while let Some(claim) = self.claims.pop_front_if(|claim| *claim <= view.revision()) {
             if claim > view.floor && view.events(claim - 1, claim).len() == 0 {
                 return Err(Ending::Elsewhere);
@@ -406,7 +388,7 @@ impl Matcher {
 
     fn move_head(&mut self) {
         self.has_changed |= self.reachable() > self.draft().revision();
-        self.history.advance(self.reachable());
+        self.window.history.advance(self.reachable());
     }
 
     fn take_next_revision(&mut self) -> bool {
@@ -425,8 +407,8 @@ impl Matcher {
             let (record, previous) = self.admit(&event, !has_state);
             self.unlike.note(&record, &event.record);
             match has_state {
-                true => drop(self.history.change(record)),
-                false => self.history.pass_on(record, previous, false),
+                true => drop(self.window.history.change(record)),
+                false => self.window.history.pass_on(record, previous, false),
             }
             let is_done_with =
                 |old: &Arc<Record>| self.past.is_empty() && old.mod_revision < event.revision;
@@ -451,7 +433,9 @@ impl Matcher {
             self.searched.1 = self.searched.1.saturating_sub(shown.len());
             // Newest first, since a deletion may be all that shows the version before it.
             let changes = Vec::from_iter(shown.iter().rev().map(|event| self.admit(event, true)));
-            self.history.prepend(floor, changes.into_iter().rev());
+            self.window
+                .history
+                .prepend(floor, changes.into_iter().rev());
             (
                 self.has_changed,
                 self.past_stalled_ticks,
@@ -468,7 +452,7 @@ impl Matcher {
             mut state,
             mut index,
         } = self.listed.take().expect("there is a list");
-        let view = self.history.draft();
+        let view = self.window.history.draft();
         if state.revision < view.floor {
             return Err(Ending::Broken);
         }
@@ -507,7 +491,7 @@ impl Matcher {
         self.unlike = Unlike::among(pairs);
         index.era = view.indexes.era;
         index.take_over_window(&view.indexes);
-        self.history.set_state(state, index);
+        self.window.history.set_state(state, index);
         (self.list_from, self.has_changed) = (None, true);
         Ok(())
     }
@@ -687,21 +671,16 @@ impl Matcher {
         }
     }
 
-    pub fn history(&self) -> &History<Index> {
-        &self.history
-    }
-
     /// Drops the window's events up to `floor`, but none that a list will have to be brought past.
     pub fn trim(&mut self, floor: Revision, trimmed: &Mutex<Trimmed>) {
-        let view = self.history.draft();
+        let view = self.window.history.draft();
         let floor = floor
             .min(self.list_from.unwrap_or(floor))
             .min(view.revision());
         if floor > view.floor {
             self.quiet
                 .note_trimmed(view.events(view.floor, floor).map(|it| it.revision));
-            trimmed.lock().note(view, floor);
-            self.history.trim(floor);
+            self.window.trim(floor, trimmed);
             self.limit_past(floor, Expiry::Window);
             self.has_changed = true;
         }

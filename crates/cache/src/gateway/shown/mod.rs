@@ -32,11 +32,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_history::{History, HistoryId, Reader, Revision};
 use tidemark_kube::{Catalog, Expiry, Read, Verb};
-use tidemark_mirror::selection::watch_topic;
 use tidemark_mirror::source::{Abilities, Age, Past, Refusal, Source, State};
-use tidemark_mirror::{Hold, Holds, Index, Mirror, Need, Trimmed, View, Watch};
+use tidemark_mirror::{Hold, Index, Mirror, Need, View, Watch};
 use tidemark_replica::CheckedRevision;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -45,6 +44,7 @@ pub use self::follower::{Surroundings, follow};
 pub use self::kinds::ShownKinds;
 pub use self::peers::give;
 pub use self::replayed::Unlinked;
+use super::replica::Replica;
 
 /// How long a read is held before it is told to come back.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -110,33 +110,24 @@ struct Reach {
 
 pub struct Shown {
     mirror: Arc<Mirror>,
-    catalog: Arc<Catalog>,
-    history: Reader<Index>,
+    /// Its nudge also has the follower look at the mirror, whose other kinds do not wake it.
+    replica: Replica<Reach>,
     standing: watch::Sender<Standing>,
     /// Whether kube-apiserver answers, but will not show the kind or its next change.
     is_failing: watch::Sender<bool>,
-    reach: watch::Sender<Reach>,
-    /// The lowest revision that a reader waits for the window to reach back to.
-    wanted_past: Mutex<Option<Revision>>,
     is_window_wanted: AtomicBool,
     /// Whether a reader has had to wait for the state since that was last served.
     is_state_wanted: AtomicBool,
     /// See [`lag::Lag::step`].
     stalled_since: Mutex<Option<Instant>>,
-    has_short_past: AtomicBool,
     /// Whether its state is being made with no list: from [`peers`], or from a [note](recall).
     is_recalling: AtomicBool,
-    holds: Holds,
     /// See [`tidemark_gateway::Supply::defined_at`].
     defined_at: Mutex<Revision>,
     /// Set when the history begins.
     build: OnceLock<upgrade::Build>,
     /// See [`peers::form_name`]. It is set before the history begins, if other caches may have the kind.
     form: OnceLock<String>,
-    trimmed: Mutex<Trimmed>,
-    /// Has the follower look at the mirror and at the readers' wishes. It is woken by the kind's
-    /// own events, but not by those of the others.
-    nudge: Notify,
     /// Has the follower end the history, and tell every watcher that it is too old.
     give_up: CancellationToken,
     /// Cancelled once the follower has returned.
@@ -146,39 +137,34 @@ pub struct Shown {
 impl Shown {
     /// An empty history of the one kind in `catalog`, and its writer.
     pub fn new(mirror: Arc<Mirror>, catalog: Catalog) -> (Arc<Self>, History<Index>) {
-        let catalog = Arc::new(catalog);
-        let index = Index::assemble(catalog.clone(), Vec::new());
+        let index = Index::assemble(catalog.into(), Vec::new());
         let history = History::without_state(HistoryId(0), Revision(0), index);
         let shown = Self {
             mirror,
-            catalog,
-            history: history.reader(),
             standing: watch::Sender::new(Standing::Loading),
             is_failing: watch::Sender::new(false),
-            reach: watch::Sender::new(Reach {
-                floor: Revision(i64::MAX),
-                quiet_from: Revision(i64::MAX),
-                lowest: Revision(0),
-                why_no_lower: Expiry::Window,
-                forgotten_below: Revision(0),
-                needs_etcd_below: Revision(0),
-                gap_version_bytes: None,
-                attempts: 0,
-                is_extending: false,
-                has_lost_supply: false,
-            }),
-            wanted_past: Mutex::default(),
+            replica: Replica::new(
+                &history,
+                Reach {
+                    floor: Revision(i64::MAX),
+                    quiet_from: Revision(i64::MAX),
+                    lowest: Revision(0),
+                    why_no_lower: Expiry::Window,
+                    forgotten_below: Revision(0),
+                    needs_etcd_below: Revision(0),
+                    gap_version_bytes: None,
+                    attempts: 0,
+                    is_extending: false,
+                    has_lost_supply: false,
+                },
+            ),
             is_window_wanted: false.into(),
             is_state_wanted: false.into(),
             stalled_since: Mutex::default(),
-            has_short_past: false.into(),
             is_recalling: false.into(),
-            holds: Holds::default(),
             defined_at: Mutex::default(),
             build: OnceLock::new(),
             form: OnceLock::new(),
-            trimmed: Mutex::default(),
-            nudge: Notify::new(),
             give_up: CancellationToken::new(),
             has_stopped: CancellationToken::new(),
         };
@@ -187,7 +173,7 @@ impl Shown {
 
     /// It holds this one kind.
     pub fn catalog(&self) -> &Catalog {
-        &self.catalog
+        &self.replica.catalog
     }
 
     /// Returns once kube-apiserver is failing to show the kind, as one unreadable object makes it.
@@ -201,7 +187,7 @@ impl Shown {
 
     /// See [`tidemark_gateway::Memory::finish`].
     pub async fn finish(&self) {
-        let has_begun = self.history.view().revision() > Revision(0);
+        let has_begun = self.replica.history.view().revision() > Revision(0);
         let catching_up = timeout(PATIENCE_AT_THE_END, self.position(Age::Fresh));
         if has_begun && !matches!(catching_up.await, Ok(Ok(_))) {
             self.give_up.cancel();
@@ -213,7 +199,7 @@ impl Shown {
     fn end(&self) {
         self.standing.send_replace(Standing::Ended);
         let never = Revision(i64::MAX);
-        self.reach.send_modify(|reach| {
+        self.replica.reach.send_modify(|reach| {
             (reach.lowest, reach.forgotten_below) = (never, never);
             reach.why_no_lower = Expiry::StartedOver;
         });
@@ -238,17 +224,17 @@ impl Shown {
             _ => Some(Ok(())),
         };
         if !needs_state && !self.is_window_wanted.swap(true, Relaxed) {
-            self.nudge.notify_one();
+            self.replica.nudge.notify_one();
         }
         // The standing is read first, since it changes only after the view that it is about.
         let now = verdict(*self.standing.borrow());
         if let Some(view) =
-            Some(self.history.view()).filter(|it| now == Some(Ok(())) && is_reached(it))
+            Some(self.replica.history.view()).filter(|it| now == Some(Ok(())) && is_reached(it))
         {
             return Ok(view);
         }
         self.is_state_wanted.fetch_or(now.is_none(), Relaxed);
-        self.nudge.notify_one();
+        self.replica.nudge.notify_one();
         let waiting = async {
             let mut standing = self.standing.subscribe();
             loop {
@@ -258,7 +244,7 @@ impl Shown {
                 tokio::select! {
                     biased;
                     _ = standing.changed() => {}
-                    view = self.history.wait_until(is_reached), if is_served => return Ok(view),
+                    view = self.replica.history.wait_until(is_reached), if is_served => return Ok(view),
                 }
             }
         };
@@ -294,27 +280,19 @@ impl Shown {
 
     /// Extends the window towards `revision`, and returns a view from after the attempt.
     async fn reach_back(&self, revision: Revision) -> Arc<View> {
-        let mut changes = self.reach.subscribe();
-        loop {
-            let reach = *changes.borrow_and_update();
-            let is_settled = reach.quiet_from <= revision + 1 || revision < reach.forgotten_below;
-            if reach.floor <= revision || revision < reach.lowest && is_settled {
-                return self.history.view();
+        let is_settled = |reach: Reach| async move {
+            let is_known = reach.quiet_from <= revision + 1 || revision < reach.forgotten_below;
+            if reach.floor <= revision || revision < reach.lowest && is_known {
+                return true;
             }
             let reader = match (revision.max(reach.lowest), reach.gap_version_bytes) {
                 (after, Some(version_bytes)) => self.mirror.gap_reader(after, version_bytes),
                 (after, None) => self.mirror.past_reader(after),
             };
-            if revision < reach.needs_etcd_below && is_settled && !reader.await_grant().await {
-                return self.history.view();
-            }
-            {
-                let mut wanted = self.wanted_past.lock();
-                *wanted = Some(wanted.map_or(revision, |it| it.min(revision)));
-            }
-            self.nudge.notify_one();
-            changes.changed().await.expect("we hold the sender");
-        }
+            revision < reach.needs_etcd_below && is_known && !reader.await_grant().await
+        };
+        self.replica.reach_back(revision, is_settled).await;
+        self.replica.history.view()
     }
 }
 
@@ -356,18 +334,21 @@ impl Source for Shown {
     }
 
     fn follow(&self, view: &View, read: &Read, after: Revision) -> Watch {
-        let can_follow = |latest: &View| latest.indexes.era == view.indexes.era;
-        let topic = watch_topic(view, read, after);
-        (self.history.watch_in_group(None, topic, after, can_follow)).into()
+        self.replica.follow(view, read, after)
     }
 
     fn was_quiet_from(&self, view: &View, read: &Read, revision: Revision) -> bool {
-        let is_kind_quiet = self.reach.borrow().quiet_from <= revision;
-        is_kind_quiet || self.trimmed.lock().is_quiet_from(view, read, revision)
+        let is_kind_quiet = self.replica.reach.borrow().quiet_from <= revision;
+        is_kind_quiet
+            || self
+                .replica
+                .trimmed
+                .lock()
+                .is_quiet_from(view, read, revision)
     }
 
     fn why_too_old(&self, revision: Revision) -> Expiry {
-        let reach = *self.reach.borrow();
+        let reach = *self.replica.reach.borrow();
         match revision < reach.lowest {
             _ if revision + 1 < *self.defined_at.lock() || revision + 1 < self.last_upgrade() => {
                 Expiry::Redefined
@@ -382,15 +363,15 @@ impl Source for Shown {
     }
 
     fn history(&self) -> &Reader<Index> {
-        &self.history
+        &self.replica.history
     }
 
     fn hold_window(&self, revision: Revision) -> Hold {
-        self.holds.hold(revision)
+        self.replica.holds.hold(revision)
     }
 
     fn has_short_past(&self) -> bool {
-        self.has_short_past.load(Relaxed)
+        self.replica.has_short_past.load(Relaxed)
     }
 
     fn last_upgrade(&self) -> Revision {

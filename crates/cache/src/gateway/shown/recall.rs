@@ -62,7 +62,7 @@ async fn show_uncovered(
         .range(&sources.keys)
         .filter(|it| !comparison.covers(it));
     let uncovered = Vec::from_iter(uncovered);
-    let floor = shown.history.view().floor;
+    let floor = shown.replica.history.view().floor;
     let is_in_past = |it: &&&Arc<Record>| comparison.precedes(it) && it.mod_revision <= floor;
     let in_past = Vec::from_iter(
         uncovered
@@ -77,7 +77,7 @@ async fn show_uncovered(
         return None;
     }
     shown.is_window_wanted.store(true, Relaxed);
-    shown.nudge.notify_one();
+    shown.replica.nudge.notify_one();
     if let Some(oldest) = in_past
         .iter()
         .min()
@@ -86,6 +86,7 @@ async fn show_uncovered(
         shown.reach_back(*oldest - 1).await;
     }
     let view = shown
+        .replica
         .history
         .wait_until(|it| it.revision() >= stored.revision)
         .await;

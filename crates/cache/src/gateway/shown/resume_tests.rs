@@ -31,21 +31,25 @@ async fn a_resume_is_told_to_retry_if_its_history_is_abandoned_while_it_reaches_
         let settings = Settings::parse_from(["cache", "--upstream", "http://127.0.0.1:1"]);
         let (cache, _) = Cache::new(settings, pods(), Security::default().dialer(), 0).unwrap();
         let (shown, history) = Shown::new(cache.mirror.clone().unwrap(), pods());
-        let catalog = shown.catalog.clone();
+        let catalog = shown.replica.catalog.clone();
         let mut index = Index::assemble(catalog.clone(), Vec::new());
         index.era = Era::FIRST;
         let mirror = History::without_state(HistoryId(1), Revision(10), index);
         let mut matcher = Matcher::new(history, Admitter { catalog }, mirror.draft(), Revision(10));
-        (shown.reach).send_modify(|it| (it.floor, it.quiet_from) = (Revision(10), Revision(3)));
+        (shown.replica.reach)
+            .send_modify(|it| (it.floor, it.quiet_from) = (Revision(10), Revision(3)));
 
-        let mut resume = pin!(shown.back_to(shown.history.view(), Revision(4)));
+        let mut resume = pin!(shown.back_to(shown.replica.history.view(), Revision(4)));
         assert!(poll!(&mut resume).is_pending());
-        assert_eq!(*shown.wanted_past.lock(), Some(Revision(4)));
+        assert_eq!(*shown.replica.wanted_past.lock(), Some(Revision(4)));
         if is_abandoned {
             shown.end();
-            matcher.abandon();
+            matcher.window.abandon();
         } else {
-            shown.reach.send_modify(|it| it.lowest = Revision(10));
+            shown
+                .replica
+                .reach
+                .send_modify(|it| it.lowest = Revision(10));
         }
         assert_eq!(resume.await.err(), expected);
     }

@@ -696,16 +696,16 @@ async fn the_trim_by_size_spares_recent_events_until_an_idle_watcher_has_had_its
     matcher.take_event(cluster.event(written).unwrap());
     assert_eq!(cluster.step(&mut matcher), Ok(written.0));
     assert_eq!(
-        tidemark_mirror::floor_by_size(matcher.history(), 0, start),
+        tidemark_mirror::floor_by_size(&matcher.window.history, 0, start),
         start
     );
     assert_eq!(
-        tidemark_mirror::floor_by_size(matcher.history(), 0, written),
+        tidemark_mirror::floor_by_size(&matcher.window.history, 0, written),
         written
     );
     drop(cursor);
     assert_eq!(
-        tidemark_mirror::floor_by_size(matcher.history(), 0, start),
+        tidemark_mirror::floor_by_size(&matcher.window.history, 0, start),
         written
     );
 }

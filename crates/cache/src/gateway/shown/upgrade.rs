@@ -32,10 +32,10 @@ impl Shown {
             .defaults
             .name
             .clone();
-        let view = Some(self.history.view()).filter(|it| it.has_state)?;
+        let view = Some(self.replica.history.view()).filter(|it| it.has_state)?;
         let (revision, state) = (view.revision().0, view.head.clone());
         let admitter = Admitter {
-            catalog: self.catalog.clone(),
+            catalog: self.replica.catalog.clone(),
         };
         Some(Box::pin(run_pooled(async move {
             let records = Vec::from_iter(state.records().iter());
@@ -93,9 +93,9 @@ impl Shown {
         if through <= after {
             return true;
         }
-        let view = self.history.view();
+        let view = self.replica.history.view();
         let is_known = view.revision() >= through
-            && (view.floor <= after || self.reach.borrow().quiet_from <= after);
+            && (view.floor <= after || self.replica.reach.borrow().quiet_from <= after);
         let after = after.max(view.floor);
         let events = view.events_on(watch_topic(&view, read, after), after, through.max(after));
         let mut written = events.filter_map(|it| it.current());

@@ -47,7 +47,7 @@ pub async fn give(
         };
         let sickening = async {
             // Once kube-apiserver has forgotten the rest, another cache could only stall etcd for it again.
-            while !is_sick() || shown.reach.borrow().gap_version_bytes.is_some() {
+            while !is_sick() || shown.replica.reach.borrow().gap_version_bytes.is_some() {
                 sleep(SICKNESS_CHECK).await;
             }
         };
@@ -69,7 +69,7 @@ pub async fn give(
         Part::State => (shown.view(Wanted::State, Age::Fresh).await)
             .map_err(|why| anyhow!("the kind is not fresh: {why:?}"))?,
     };
-    let (stored, catalog) = (shown.mirror.history().view(), shown.catalog.clone());
+    let (stored, catalog) = (shown.mirror.history().view(), shown.replica.catalog.clone());
     let defined_at = *shown.defined_at.lock();
     let (revision, digest, changes) = run_pooled(async move {
         let (revision, digest, changes) = match part {
@@ -100,7 +100,7 @@ pub async fn give(
     })
     .await?;
 
-    let resource = shown.catalog.collections()[0].resource();
+    let resource = shown.replica.catalog.collections()[0].resource();
     tracing::debug!(
         resource,
         ?part,
@@ -134,7 +134,7 @@ fn check_form(shown: &Shown, form: &str) -> anyhow::Result<()> {
     ensure!(own == form, "the cache shows the kind as {own}");
     // Until it is listed again, it may hold what any kube-apiserver has shown.
     ensure!(
-        !shown.reach.borrow().has_lost_supply,
+        !shown.replica.reach.borrow().has_lost_supply,
         "the cache has lost its kube-apiserver"
     );
     Ok(())
@@ -148,6 +148,7 @@ async fn view_from(shown: &Shown, revision: Revision) -> anyhow::Result<Arc<View
         .indexes
         .era;
     let view = shown
+        .replica
         .history
         .wait_until(|it| it.revision() >= revision)
         .await;
@@ -166,7 +167,7 @@ fn is_at_hand(shown: &Shown, part: Part) -> bool {
         Part::Past {
             wanted, through, ..
         } => {
-            let reach = *shown.reach.borrow();
+            let reach = *shown.replica.reach.borrow();
             let is_moving = is_served || shown.is_window_wanted.load(Relaxed);
             is_moving && is_all_for_now(&reach, wanted, through)
         }
@@ -192,7 +193,7 @@ async fn get(shown: &Shown, form: &str, part: Part) -> anyhow::Result<()> {
             () = has_failed => bail!("kube-apiserver refuses to list it"),
         };
     };
-    let mut changes = shown.reach.subscribe();
+    let mut changes = shown.replica.reach.subscribe();
     let first_floor = changes.borrow().floor.min(Revision(through));
     let is_over = |reach: &Reach| {
         is_all_for_now(reach, wanted, through) || reach.floor < first_floor || reach.has_lost_supply
