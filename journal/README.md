@@ -58,6 +58,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [slices](slices.md) | Holding part of the data, on a starting cache and on an edge |
 | [one-way-to-read](one-way-to-read.md) | One source for each read, and pure functions for a resume and for the route of a gateway |
 | [validity](validity.md) | One type and one check for a client's revision (its plan for peers is superseded by read-once) |
+| [one-replica](one-replica.md) | Why the modes keep their own followers: a shared replica made the code longer |
 | [edges-in-trouble](edges-in-trouble.md) | Keeping one slice, one index or one full cache from stopping an edge |
 | [prefix-check](prefix-check.md) | Telling a mistyped prefix from an empty one |
 | [writes-over-http](writes-over-http.md) | One compare-and-swap from a copy that may be stale, unknown outcomes, and the cost of a heartbeat |
