@@ -1,7 +1,7 @@
 # Reading etcd once
 
 **Result.** In front of etcd, a starting cache takes its copy and its recent events from a running one, and caches that start together each read a share.
-Six caches cost etcd 1.01 copies where 0.7.0 cost 6.11, and one that joins costs none. The decision stands. It covers stored bytes: [kinds](kinds-from-peers.md) have a call of their own.
+Six caches cost etcd 1.01 copies where 0.7.0 cost 6.11, and one that joins costs none until it is ready, and then one for its check. The decision stands. It covers stored bytes: [kinds](kinds-from-peers.md) have a call of their own.
 Caches on Tidemark's store, and on an etcd with users, go without.
 
 ## The problem
@@ -47,7 +47,7 @@ Each cache keeps an *offer* in etcd: its address, the hash of its certificate, a
 - **The giver must return the receipt,** which it can only have from etcd. With the first rule, that shows that both use the same etcd now, which a cluster id does not.
 
 The first version had one token for each process, and took an offer of any age. A tester then [read secrets after losing etcd](bugs/offer_outlives_etcd_access.md), and [had a cache copy a clone's](bugs/peer_of_cloned_etcd_gives_copy.md).
-One case is left: a former cache that may still read `tidemark_*`, and whose offer stands, could send false values. Delete its offer when you take its rights.
+Now [the giver must also have written its offer](bugs/former_cache_poses_as_peer.md) since the taker's copy began.
 
 | Option | Why not |
 | --- | --- |
@@ -85,8 +85,8 @@ Pages join as [the parts of any copy do](refill.md#a-copy-that-pins-no-revision)
 If either has lost etcd, the whole copy is discarded, and read again from etcd. The taker keeps the giver's floor and doubts, up to where its own feed began, until the era ends or the operator accepts a restore. They are not written to the note.
 A giver hands on no events from before it last lost etcd, since a comparison covers only the state and the last of them. Only etcd's word on a past becomes a 410.
 
-A restart has to cure a wrong cache, so a copy from peers is compared with etcd's keys and revisions, soon after the storm. If one differs, the cache ends its watches, refuses the revisions that it has served, and takes nothing from peers any more.
-**Values are not compared,** and the wrong copy is served until then. `--peers never` is for that.
+A restart has to cure a wrong cache, so a copy from peers is compared with etcd's keys and revisions, soon after the storm. [So are the values](bugs/wrong_peer_value_stays.md) that come out of a whole copy.
+If one differs, [every cache](bugs/restart_forgets_wrong_peer_copy.md) ends its watches, refuses the revisions that it has served, and takes nothing from peers any more. The wrong copy is served until then.
 
 The seeded simulation has three caches that copy each other across restores, freezes and partitions. It found two needless relists:
 

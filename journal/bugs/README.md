@@ -131,6 +131,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Wrong answer
 
 - [A lagging member of etcd vouches for a rollback of the others](lagging_member_vouches_for_rollback.md)
+- [A restart made a cache forget that it had served a peer's wrong copy](restart_forgets_wrong_peer_copy.md)
+- [A wrong value went from cache to cache](wrong_peer_value_stays.md)
+- [A cache that had lost its right to write could still give copies](former_cache_poses_as_peer.md)
 - [On a quiet etcd, a client of a rejected copy resumed](wrong_peer_copy_is_resumed.md)
 - [A cache copied from the cache of a cloned etcd](peer_of_cloned_etcd_gives_copy.md)
 - [A cache served one tenant's objects under another's path](record_forgets_its_tenant.md)
@@ -347,7 +350,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A witness that ends in deletions misses a rollback](late_cache_misses_rollback_after_deletions.md)
 - [A key that is put and deleted in one revision makes a power cut look like a rollback](put_and_delete_raises_false_alarm.md)
 - [A restart in front of a full etcd empties the witness](full_etcd_empties_witness.md)
-- [A restart makes a cache forget that it has served a peer's wrong copy](restart_forgets_wrong_peer_copy.md) (**open**)
 - [A cache that slept through two rollbacks of etcd resumes a watch from the history in between](paused_cache_resumes_across_two_rollbacks.md) (**open**)
 - [With only the API, a cache misses a restore of etcd if the objects that differed have been written again](later_write_hides_etcd_restore.md)
 - [With only the API, a watcher that changes caches during the comparison after a restore keeps a lost object](unchecked_event_hides_restore_from_watcher.md)

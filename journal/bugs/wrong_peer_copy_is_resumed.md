@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The cache raised its floor to the last revision that it had served, and a floor refuses only earlier ones. We had chosen that so that a new list on an idle etcd would get a revision that can be resumed.
 
-**Fix.** The floor lies above that revision, and the cache writes its offer again, which gives new lists a later one.
+**Fix.** The floor lies above that revision, and the cache [writes the note](restart_forgets_wrong_peer_copy.md), which gives new lists a later one.
 
 **Test.** `a_wrong_copy_from_another_cache_is_found_and_replaced`, and `bugs/scripts/wrong_peer_copy_is_resumed.py`.
 

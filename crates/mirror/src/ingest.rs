@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::future::BoxFuture;
 use futures::stream::{BoxStream, Peekable};
 use futures::{FutureExt, StreamExt};
 use tidemark_history::{History, Revision};
@@ -110,7 +111,7 @@ struct Ingest<'a> {
     is_open: bool,
     /// The feed has come to a change of that record which the mirror cannot go on under.
     is_redefined: bool,
-    /// The copy that it took from other caches differs from the store.
+    /// A copy that this cache or another has taken from other caches differs from the store.
     is_wrong: bool,
     /// Every change up to here has been taken from the feed.
     through: Revision,
@@ -120,6 +121,8 @@ struct Ingest<'a> {
     copy: Option<Copy>,
     /// The check of a copy from other caches, while it is under way.
     audit: Option<AbortOnDropHandle<bool>>,
+    /// Completes if the check of another cache fails.
+    wrong_copy_elsewhere: BoxFuture<'static, ()>,
     _fetching_slices: AbortOnDropHandle<std::convert::Infallible>,
     /// `None` while the window cannot be extended.
     backfill: Option<Backfill>,
@@ -162,6 +165,7 @@ impl<'a> Ingest<'a> {
             refill: refills.then(|| Refill::begin(upstream, start)),
             copy: None,
             audit: None,
+            wrong_copy_elsewhere: upstream.restores.wrong_copy_since(start.revision).boxed(),
             _fetching_slices: AbortOnDropHandle::new(tokio::spawn(fetching)),
             backfill: None,
             trims,
@@ -254,10 +258,14 @@ impl<'a> Ingest<'a> {
                 is_right = when_present(self.audit.as_mut()) => {
                     self.audit = None;
                     if !is_right.expect("a check does not panic") {
-                        self.is_wrong = true;
-                        self.upstream.reject_peers_copy(self.start.era, self.through);
-                        return Input::Overtaken;
+                        return self.reject_copy(true).await;
                     }
+                }
+                () = &mut self.wrong_copy_elsewhere => {
+                    tracing::error!(
+                        "another cache has found that its copy from other caches differs from etcd, and that may have come from this one; copying etcd, and watchers must list again"
+                    );
+                    return self.reject_copy(false).await;
                 }
                 _ = reach.changed() => {}
                 batch = self.feed.next() => if self.apply(batch).await.is_err() {
@@ -269,6 +277,13 @@ impl<'a> Ingest<'a> {
                 }
             }
         }
+    }
+
+    async fn reject_copy(&mut self, has_found: bool) -> Input {
+        self.is_wrong = true;
+        let (era, through) = (self.start.era, self.through);
+        self.upstream.reject_copy(era, through, has_found).await;
+        Input::Overtaken
     }
 
     /// The copy, if it is whole now. One that may have parts of another history is begun again.
@@ -329,9 +344,9 @@ impl<'a> Ingest<'a> {
         (copy.index.era, copy.index.may_put_off) = (self.start.era, true);
         (self.phase, self.refill) = (course.phase, None);
         self.upstream.metrics.refills.inc();
-        if copy.is_from_peers {
+        if let Some(taken) = copy.from_peers.take() {
             let (upstream, took) = (self.upstream.clone(), self.began.elapsed());
-            let checking = audit_copy(upstream, self.start, self.through, took);
+            let checking = audit_copy(upstream, self.start, taken, self.through, took);
             self.audit = Some(AbortOnDropHandle::new(tokio::spawn(checking)));
         }
         let (objects, bytes) = (copy.state.records().len(), copy.state.bytes());

@@ -55,6 +55,10 @@ pub struct Note {
     /// The Raft term then. It is zero in a note of 0.6.0.
     #[serde(default)]
     pub term: u64,
+    /// The revision after the last at which a cache has served a wrong copy from other caches. Any cache
+    /// that ran before it may have given that copy, or taken over its clients.
+    #[serde(default)]
+    pub wrong_copy: i64,
 }
 
 /// What one run of one server has answered to a linearizable read, to `Status`, and to another such read.
@@ -155,6 +159,9 @@ pub struct Memory {
     pub acceptances: u64,
     /// Whether etcd is known to lack writes that clients may have seen.
     pub is_lost: bool,
+    /// As in [`Note::wrong_copy`].
+    #[serde(default)]
+    pub wrong_copy: i64,
 }
 
 impl Memory {
@@ -163,6 +170,7 @@ impl Memory {
         Self {
             highest: self.highest.max(other.highest),
             is_lost: self.is_lost || other.is_lost,
+            wrong_copy: self.wrong_copy.max(other.wrong_copy),
             ..self
         }
     }
@@ -196,6 +204,8 @@ pub struct Judge {
     witnessed: i64,
     /// What that was when it last read from a new server.
     witnessed_on_connecting: i64,
+    /// As in [`Note::wrong_copy`].
+    wrong_copy: i64,
 }
 
 impl Judge {
@@ -221,7 +231,24 @@ impl Judge {
             highest: self.highest,
             acceptances: self.acceptances,
             is_lost: self.has_lost_writes || self.verdict == Verdict::Reused,
+            wrong_copy: self.wrong_copy,
         })
+    }
+
+    /// See [`Note::wrong_copy`].
+    pub fn wrong_copy(&self) -> i64 {
+        self.wrong_copy
+    }
+
+    /// Notes that some cache has served a wrong copy at the revisions before `end`.
+    pub fn saw_wrong_copy(&mut self, end: i64) {
+        self.wrong_copy = self.wrong_copy.max(end);
+        self.raise_floor(self.wrong_copy);
+    }
+
+    /// Refuses the revisions before `floor`, and has the note tell caches that start later.
+    pub fn raise_floor(&mut self, floor: i64) {
+        self.doubts.floor = self.doubts.floor.max(floor);
     }
 
     /// Notes up to which revision the next reading's server has the history that the cache holds.
@@ -244,6 +271,7 @@ impl Judge {
     pub fn saw_store(&mut self, cluster_id: u64, revision: i64) {
         self.saw(revision);
         (self.verdict, self.doubts) = (Verdict::Trusted, Doubts::default());
+        self.wrong_copy = 0;
         self.mark = Some(Mark {
             cluster_id,
             raft_index: 0,
@@ -296,6 +324,8 @@ impl Judge {
             (verdict, _) => verdict,
         };
         self.update_doubts(reading, sound, is_restored);
+        self.saw_wrong_copy(sound.map_or(0, |it| it.wrong_copy));
+        self.saw_wrong_copy(reading.recalled.map_or(0, |it| it.wrong_copy));
         self.saw(reading.mark.revision);
         self.saw(reading.note.map_or(0, |it| it.highest));
         self.acceptances = reading.note.map_or(0, |it| it.acceptances);
@@ -391,7 +421,7 @@ impl Judge {
             it.is_renewed
                 && !reading.is_note_too_old
                 && (it.is_reused, it.floor, it.unwitnessed) == (is_reused, floor, unwitnessed)
-                && it.term == term
+                && (it.term, it.wrong_copy) == (term, self.wrong_copy)
                 && it.processes.include(processes)
                 && reading.mark.revision - it.mark.revision < RENEWAL_REVISIONS
         });
@@ -405,6 +435,7 @@ impl Judge {
             unwitnessed,
             processes,
             term,
+            wrong_copy: self.wrong_copy,
         })
     }
 }

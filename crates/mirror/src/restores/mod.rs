@@ -17,7 +17,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_history::Revision;
 pub use tidemark_replica::{Doubts, Spans as Unwitnessed, Verdict};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::judge::{Judge, Mark, Memory, Note, Reading};
@@ -54,6 +54,10 @@ pub(crate) struct Restores {
     verdict: watch::Sender<Verdict>,
     /// Likewise. It is set before the verdict.
     doubts: RwLock<Doubts>,
+    /// See [`Note::wrong_copy`].
+    wrong_copy: watch::Sender<i64>,
+    /// Brings the next reading forward, and with it the write of the note.
+    reading_wanted: Notify,
     keeper: Keeper,
     /// For the notes' stamps.
     random: Mutex<SmallRng>,
@@ -146,6 +150,8 @@ impl Restores {
             state: Mutex::default(),
             verdict: watch::Sender::default(),
             doubts: RwLock::default(),
+            wrong_copy: watch::Sender::default(),
+            reading_wanted: Notify::new(),
             keeper: Keeper::default(),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
         }
@@ -163,6 +169,26 @@ impl Restores {
                 state.inherited = state.inherited.joined(doubts);
             }
         });
+    }
+
+    /// Refuses all that the mirror has served in `era`, which was up to `through`. If the cache `has_found`
+    /// the wrong copy itself, the note has the others do the same. Its write also gives new lists a
+    /// revision that is not refused.
+    pub async fn refuse_served(&self, era: Era, through: Revision, has_found: bool) {
+        self.change(|state| match has_found {
+            _ if era < state.inheriting_era => {}
+            true => state.judge.saw_wrong_copy(through.0 + 1),
+            false => state.judge.raise_floor(through.0 + 1),
+        });
+        self.reading_wanted.notify_one();
+        self.keeper.save().await;
+    }
+
+    /// Completes if a wrong copy becomes known after this call, and was served at `start` or later.
+    pub fn wrong_copy_since(&self, start: Revision) -> impl Future<Output = ()> + use<> {
+        let mut latest = self.wrong_copy.subscribe();
+        let known = *latest.borrow();
+        async move { _ = latest.wait_for(|it| *it != known && *it > start.0).await }
     }
 
     pub fn has_seen_restore(&self) -> bool {
@@ -284,11 +310,12 @@ impl Restores {
     pub async fn keep_reading(&self, upstream: &Upstream) -> Infallible {
         let members = &upstream.members;
         loop {
-            self.wait_for(
-                |it| *it == Verdict::Unchecked,
-                READING_INTERVAL - UNCHECKED_PAUSE,
-            )
-            .await;
+            let is_unchecked = |it: &Verdict| *it == Verdict::Unchecked;
+            tokio::select! {
+                biased;
+                () = self.reading_wanted.notified() => {}
+                () = self.wait_for(is_unchecked, READING_INTERVAL - UNCHECKED_PAUSE) => {}
+            }
             sleep(UNCHECKED_PAUSE).await;
             let is_met = |server: &Server| {
                 let state = self.state.lock();
@@ -426,6 +453,8 @@ impl Restores {
         let mut state = self.state.lock();
         let result = change(&mut state);
         *self.doubts.write() = state.judge.doubts().joined(state.inherited);
+        let wrong_copy = state.judge.wrong_copy();
+        (self.wrong_copy).send_if_modified(|it| std::mem::replace(it, wrong_copy) != wrong_copy);
         let verdict = match state.unchecked {
             Some(_) => Verdict::Unchecked,
             None => state.judge.verdict(),

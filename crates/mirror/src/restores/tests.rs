@@ -414,3 +414,23 @@ fn after_the_store_an_export_is_trusted_and_the_old_etcd_is_not() {
     cache.saw_store(9, clock);
     assert_eq!(cache.verdict(), Trusted);
 }
+
+#[test]
+fn every_cache_hears_of_a_wrong_copy_from_the_note_or_from_its_own_witness() {
+    let mut etcd = Etcd::new();
+    let [mut finder, mut running, mut restarted] = [(); 3].map(|()| Judge::default());
+    etcd.judged_by(&mut finder);
+    etcd.judged_by(&mut running);
+    let end = etcd.revision + 1;
+    finder.saw_wrong_copy(end);
+    restarted.judge(&Reading {
+        recalled: finder.memory(),
+        ..etcd.reading()
+    });
+    assert_eq!(restarted.doubts().floor, end);
+
+    etcd.judged_by(&mut finder);
+    etcd.judged_by(&mut running);
+    assert_eq!((running.wrong_copy(), running.doubts().floor), (end, end));
+    assert_eq!((etcd.revision, etcd.floor_of_new_cache()), (end, end));
+}

@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use futures::FutureExt;
-use futures::future::ready;
 use http_body_util::BodyExt;
 use prost::Message;
 use serde_json::json;
@@ -35,6 +34,8 @@ struct FakeEtcd {
     holds_pages: Arc<AtomicBool>,
     /// It leaves this pod out of those pages.
     hidden_pod: Option<&'static str>,
+    /// It puts this pod on another node in them.
+    moved_pod: Option<&'static str>,
     pages_asked_for: Arc<AtomicUsize>,
 }
 
@@ -85,6 +86,11 @@ impl FakeEtcd {
             Ok(mut page) => {
                 page.kvs
                     .retain(|it| hidden.as_ref().is_none_or(|key| it.key != *key));
+                if let Some(name) = self.moved_pod.filter(|_| is_page)
+                    && let Some(moved) = page.kvs.iter_mut().find(|it| it.key == pod_key(name))
+                {
+                    moved.value = pod(name, "elsewhere").to_string().into();
+                }
                 answer_with(page)
             }
             Err(refusal) => refusal.into_http(),
@@ -254,6 +260,45 @@ async fn a_wrong_copy_from_another_cache_is_found_and_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_wrong_value_is_found_and_no_cache_goes_on_from_it_even_after_a_restart() {
+    let moving = FakeEtcd {
+        moved_pod: Some("pod-150"),
+        ..FakeEtcd::default()
+    };
+    let mut cluster = start_giver(&moving).await;
+    let never = ["--peers", "never"];
+    FakeEtcd::default().start_cache(&mut cluster, &never).await;
+    cluster.ready().await;
+    let listed = revision_of(&cluster.caches[0].http().json(PODS).await);
+    let resume = format!("{PODS}?watch=true&resourceVersion={listed}");
+    let mut moved_watch = cluster.caches[1].http().watch(&resume).await;
+
+    let withheld = withholding();
+    withheld.start_cache(&mut cluster, ALWAYS).await;
+    let taker = &cluster.caches[2];
+    taker.listening().await;
+    until("the check", async || {
+        taker.metric(WRONG_COPIES).await == 1.0
+    })
+    .await;
+    assert!(taker.log().contains("pod-150"), "{}", taker.log());
+    assert_eq!(moved_watch.next_change().await["object"]["code"], 410);
+    withheld.holds_pages.store(false, SeqCst);
+    taker.restart().await;
+    for cache in &cluster.caches[..2] {
+        until("the next copy", async || {
+            cache.metric("tidemark_cache_refills_total").await == 2.0
+        })
+        .await;
+    }
+    cluster.ready().await;
+    for cache in &cluster.caches {
+        let mut watch = cache.http().watch(&resume).await;
+        assert_eq!(watch.next().await["object"]["code"], 410);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nothing_is_shared_under_peers_never_in_a_small_store_or_if_etcd_has_users() {
     let mut cluster = start_store().await;
     let with_users = FakeEtcd {
@@ -351,11 +396,11 @@ async fn stored_bytes_go_only_to_a_caller_that_has_just_written_to_etcd_and_mean
     assert_eq!(codes(&former, &cache.url).await, [Code::Ok; 3]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn nothing_is_taken_from_a_server_that_has_an_offer_and_cannot_read_etcd() {
+/// The log of a cache that has called a server twice which has an old offer, and says that there are no pods.
+async fn log_after_calls_to_former_cache(can_read_etcd: bool) -> String {
     let mut cluster = start_store().await;
     let calls = Arc::new(AtomicUsize::new(0));
-    let revision = cluster.stores[0].etcd().revision().await;
+    let store = cluster.stores[0].etcd();
     let any = RangeRequest {
         key: "any".into(),
         ..RangeRequest::default()
@@ -367,25 +412,34 @@ async fn nothing_is_taken_from_a_server_that_has_an_offer_and_cannot_read_etcd()
         .unwrap()
         .header;
     let (counted, identity) = (calls.clone(), header.unwrap().cluster_id);
-    // It says that there are no keys at all, with a provenance that would pass.
     let liar = go_between(&cluster, move |_| {
         counted.fetch_add(1, SeqCst);
-        let doubts = json!({"floor": 0, "unwitnessed": vec![[0, 0]; 8]});
-        let provenance = json!({"identity": identity, "revision": revision + 1000, "floor": 0, "doubts": doubts});
-        let admission = Admission {
-            provenance: provenance.to_string().into(),
-            ..Admission::default()
+        let store = store.clone();
+        let answering = async move {
+            let (offers, revision) = store.list("tidemark_peers_").await;
+            let offers = offers
+                .into_iter()
+                .map(|it| Offer::decode(it.value).unwrap());
+            let receipt = offers.map(|it| it.receipt).max().filter(|_| can_read_etcd);
+            let doubts = json!({"floor": 0, "unwitnessed": vec![[0, 0]; 8]});
+            let provenance =
+                json!({"identity": identity, "revision": revision, "floor": 0, "doubts": doubts});
+            let admission = Admission {
+                provenance: provenance.to_string().into(),
+                receipt: receipt.unwrap_or_default(),
+            };
+            let nothing = Piece {
+                keys: Some(KeySpan {
+                    start: "/registry/".into(),
+                    end: Some("/registry/pods0".into()),
+                }),
+                revision,
+                records: Some(Records::default()),
+            };
+            let messages = [Content::Admission(admission), Content::Piece(nothing)];
+            answer_with_all(messages.map(|it| Shared { content: Some(it) }))
         };
-        let nothing = Piece {
-            keys: Some(KeySpan {
-                start: "/registry/".into(),
-                end: Some("/registry/pods0".into()),
-            }),
-            revision: revision + 1000,
-            records: Some(Records::default()),
-        };
-        let messages = [Content::Admission(admission), Content::Piece(nothing)];
-        Break(ready(answer_with_all(messages.map(|it| Shared { content: Some(it) }))).boxed())
+        Break(answering.boxed())
     })
     .await;
     let key = Ed25519KeyPair::from_seed_unchecked(&[1; 32]).unwrap();
@@ -393,6 +447,17 @@ async fn nothing_is_taken_from_a_server_that_has_an_offer_and_cannot_read_etcd()
     let arguments = [ALWAYS, &["--log-level", "info,tidemark_mirror=debug"]].concat();
     withholding().start_cache(&mut cluster, &arguments).await;
     until("two calls", async || calls.load(SeqCst) >= 2).await;
-    let log = cluster.caches[0].log();
+    cluster.caches[0].log()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_taken_from_a_server_that_has_an_offer_and_cannot_read_etcd() {
+    let log = log_after_calls_to_former_cache(false).await;
     assert!(log.contains("it has not read this cache's offer"), "{log}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_taken_from_a_server_that_has_an_offer_and_can_only_read_etcd() {
+    let log = log_after_calls_to_former_cache(true).await;
+    assert!(log.contains("it has not written its offer"), "{log}");
 }

@@ -144,7 +144,7 @@ pub async fn compare_state(
 }
 
 /// Ranges that cover `rest` between them.
-fn pages_of(state: &Snapshot, mut rest: KeyRange) -> Vec<KeyRange> {
+pub fn pages_of(state: &Snapshot, mut rest: KeyRange) -> Vec<KeyRange> {
     let (mut pages, mut count, mut bytes) = (Vec::new(), 0, 0);
     for record in state.records().iter() {
         if count == PAGE_KEYS || bytes >= PAGE_BYTES {

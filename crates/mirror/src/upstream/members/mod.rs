@@ -32,6 +32,7 @@ use tokio::time::sleep;
 
 pub use self::believed::{Server, ServerId};
 pub use self::connection::greet;
+pub use self::continuity::{Digest, pages_of};
 pub use self::followed::Followed;
 pub use self::member::{Answer, Member};
 pub use self::origin::EtcdGuard;

@@ -1,7 +1,8 @@
-//! Checks a copy that has come from other caches against etcd's keys and revisions.
+//! Checks a copy that has come from other caches against etcd.
 //!
 //! A restart cures a cache whose copy has gone wrong. It would not, if the cache took the same fault
-//! back from another. The check reads no values, so it costs etcd a few percent of a copy.
+//! back from another. So all that another cache has held is compared, values too. Of a page that one has
+//! only just read from etcd and passed on, the keys and revisions are, which costs etcd a hundredth as much.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,14 +10,16 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytes::Bytes;
 use tidemark_history::{KeyRange, Revision};
+use tidemark_kv::block::Entry;
+use tidemark_net::threads;
 use tidemark_proto::etcdserverpb::RangeRequest;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tokio::time::{Instant, sleep};
 
 use crate::barrier::Probed;
-use crate::cuts;
 use crate::index::View;
 use crate::upstream::Upstream;
+use crate::upstream::members::{Digest, pages_of};
 use crate::upstream::source::Source;
 
 /// The fleet comes back first. That takes about as long again as the copy did, but is not waited for longer.
@@ -25,11 +28,19 @@ const MAX_DELAY: Duration = Duration::from_secs(10);
 const REST_FACTOR: u32 = 4;
 const MAX_REST: Duration = Duration::from_millis(200);
 
+/// What a copy has taken from other caches.
+#[derive(Default)]
+pub struct Taken {
+    /// The ranges that have come out of their whole copies.
+    pub held: Vec<KeyRange>,
+}
+
 /// Whether the mirror's state agrees with etcd's. It waits for the copy to be
 /// published. Drop it if the mirror starts over.
 pub async fn audit_copy(
     upstream: Arc<Upstream>,
     start: Probed,
+    taken: Taken,
     copied_at: Revision,
     copy_took: Duration,
 ) -> bool {
@@ -39,20 +50,20 @@ pub async fn audit_copy(
     upstream.history.wait_until(is_published).await;
     sleep(MAX_DELAY.min(2 * copy_took)).await;
     let mut source = Source::new(&upstream, start, upstream.members.preferred());
-    let ends = cuts::of_state(&upstream.history.view().head)
-        .map(|cut| Some(Bytes::copy_from_slice(cut)))
-        .collect::<Vec<_>>();
-    let mut keys = upstream.keys().clone();
-    for end in ends.into_iter().chain([keys.end.clone()]) {
-        keys.end = end;
+    let (state, keys) = (
+        upstream.history.view().head.clone(),
+        upstream.keys().clone(),
+    );
+    for keys in threads::run_pooled(async move { pages_of(&state, keys) }).await {
+        let with_values = taken.held.iter().any(|it| it.overlaps(&keys));
         let began = Instant::now();
         loop {
-            match compare(&mut source, &keys).await {
+            match compare(&mut source, &keys, with_values).await {
                 Ok(None) => break,
                 Ok(Some(key)) => {
                     tracing::error!(
                         key = %key.escape_ascii(),
-                        "the copy that other caches sent differs from etcd; copying etcd instead. Restart those caches, and the clients that have listed from them"
+                        "the copy that other caches sent differs from etcd; all caches now copy etcd, and their watchers must list again"
                     );
                     return false;
                 }
@@ -60,14 +71,17 @@ pub async fn audit_copy(
             }
         }
         sleep(MAX_REST.min(began.elapsed() * REST_FACTOR)).await;
-        keys.start = keys.end.clone().unwrap_or_default();
     }
-    tracing::info!("the copy that other caches sent agrees with etcd's keys and revisions");
+    tracing::info!("the copy that other caches sent agrees with etcd");
     true
 }
 
 /// The first of `keys` that differs. Each page is compared at the newest revision, so that neither a compaction nor memory holds it up.
-async fn compare(source: &mut Source, keys: &KeyRange) -> anyhow::Result<Option<Bytes>> {
+async fn compare(
+    source: &mut Source,
+    keys: &KeyRange,
+    with_values: bool,
+) -> anyhow::Result<Option<Bytes>> {
     let mut client = KvClient::new(source.channel().await?).max_decoding_message_size(usize::MAX);
     let state = source.upstream.history.view().head.clone();
     let (key, range_end) = keys.to_etcd();
@@ -76,7 +90,7 @@ async fn compare(source: &mut Source, keys: &KeyRange) -> anyhow::Result<Option<
         range_end,
         revision: state.revision.0,
         limit: state.positions(keys).len() as i64 + 1,
-        keys_only: true,
+        keys_only: !with_values,
         // In a storm, members often lag behind the one that the feed follows.
         serializable: false,
         ..RangeRequest::default()
@@ -91,16 +105,22 @@ async fn compare(source: &mut Source, keys: &KeyRange) -> anyhow::Result<Option<
         reached >= state.revision,
         "it is still at revision {reached}"
     );
-    let mut own = state.range(keys).map(|it| (&it.key[..], it.mod_revision.0));
-    let mut stored = page.kvs.iter().map(|it| (&it.key[..], it.mod_revision));
-    loop {
-        match (own.next(), stored.next()) {
-            (None, None) => return Ok(None),
-            (own, stored) if own == stored => {}
-            (own, stored) => {
-                let first = own.into_iter().chain(stored).min();
-                return Ok(first.map(|(key, _)| Bytes::copy_from_slice(key)));
+    let keys = keys.clone();
+    let comparing = async move {
+        let short =
+            |entry: Entry<'_>| (entry.mod_revision, with_values.then(|| Digest::from(entry)));
+        let mut own = (state.range(&keys)).map(|it| (&it.key[..], short(Entry::from(&**it))));
+        let mut stored = page.kvs.iter().map(|it| (&it.key[..], short(it.into())));
+        loop {
+            match (own.next(), stored.next()) {
+                (None, None) => return None,
+                (own, stored) if own == stored => {}
+                (own, stored) => {
+                    let keys = own.into_iter().chain(stored).map(|(key, _)| key);
+                    return keys.min().map(Bytes::copy_from_slice);
+                }
             }
         }
-    }
+    };
+    Ok(threads::run_pooled(comparing).await)
 }

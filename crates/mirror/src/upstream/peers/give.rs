@@ -143,10 +143,14 @@ impl Call {
         connection.move_to(threads::pool());
         let keys = request.keys.as_ref().map(wire::range_of);
         let keys = keys.filter(|it| !it.is_empty() && mirror.keys().covers(it));
+        let keys =
+            keys.ok_or_else(|| Status::invalid_argument("the cache does not hold these keys"))?;
+        let writing = (upstream.peers.offers).write_after(upstream, port, request.offer_after);
+        let (transfer, written) = futures::join!(mirror.begin_giving(), writing);
+        written.map_err(|_| Status::unavailable("the cache cannot write its offer to etcd"))?;
         let call = Self {
-            keys: keys
-                .ok_or_else(|| Status::invalid_argument("the cache does not hold these keys"))?,
-            transfer: mirror.begin_giving().await.map_err(status_of)?,
+            keys,
+            transfer: transfer.map_err(status_of)?,
             revision: Revision(request.revision),
             known: request.known_bases.into(),
             mirror,

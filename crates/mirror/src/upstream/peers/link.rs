@@ -25,6 +25,7 @@ pub struct Link {
     upstream: Arc<Upstream>,
     client: SharingClient<Channel>,
     credential: Arc<Credential>,
+    giver: Offer,
     signed: ShareRequest,
 }
 
@@ -53,7 +54,11 @@ impl Link {
         Ok(Self {
             upstream: upstream.clone(),
             client: client.max_decoding_message_size(block::MAX_BYTES),
-            signed: credential.request_to(offer),
+            giver: offer.clone(),
+            signed: ShareRequest {
+                offer_after: upstream.peers.offers.copy_began().0,
+                ..credential.request_to(offer)
+            },
             credential,
         })
     }
@@ -84,7 +89,7 @@ impl Link {
 
 impl Answer {
     /// The next message, other than heartbeats and the admission. None has data unless the giver has
-    /// shown that it reads this cache's etcd.
+    /// shown that it reads and writes this cache's etcd.
     pub async fn next(&mut self) -> anyhow::Result<Option<Content>> {
         while let Some(message) = self.next_message().await? {
             match message.content {
@@ -96,6 +101,17 @@ impl Answer {
                     );
                     let provenance = Provenance::from_bytes(&admission.provenance)?;
                     self.transfer.admit(&provenance)?;
+                    let Link {
+                        upstream,
+                        giver,
+                        signed,
+                        ..
+                    } = &self.link;
+                    (upstream
+                        .peers
+                        .offers
+                        .check_giver(upstream, giver, signed.offer_after))
+                    .await?;
                     self.provenance = Some(provenance);
                 }
                 Some(content) => {

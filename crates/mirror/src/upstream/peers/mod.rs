@@ -24,10 +24,9 @@ use parking_lot::Mutex;
 use tidemark_history::Revision;
 use tidemark_net::Dialer;
 use tidemark_proto::tidemark::v1::Offer;
-use tidemark_replica::Doubts;
 use tokio_util::sync::CancellationToken;
 
-pub use self::audit::audit_copy;
+pub use self::audit::{Taken, audit_copy};
 pub use self::give::SHARING_PATH;
 use self::offers::Offers;
 pub use self::offers::keep_offered;
@@ -67,7 +66,7 @@ pub struct PeerCaches {
     contacts: Mutex<BTreeMap<Rank, Contact>>,
     /// Cancelled once the first copy has heard from the others, or has stopped waiting for them.
     greeted: CancellationToken,
-    /// Set for good once a copy from them has been wrong.
+    /// Set for good once any cache's copy from them has been wrong.
     are_distrusted: AtomicBool,
 }
 
@@ -79,19 +78,13 @@ struct Contact {
 }
 
 impl Upstream {
-    /// Takes nothing from other caches any more, and resumes nobody from what their copy has served,
-    /// which was up to `through`.
-    pub fn reject_peers_copy(&self, era: Era, through: Revision) {
-        self.metrics.wrong_copies.inc();
+    /// Call when this cache `has_found` a wrong copy, or has heard that another has. It takes nothing from
+    /// other caches any more, and resumes nobody from what it has served, which was up to `through`.
+    pub async fn reject_copy(&self, era: Era, through: Revision, has_found: bool) {
         self.peers.are_distrusted.store(true, Relaxed);
         self.peers.contacts.lock().clear();
-        let doubts = Doubts {
-            floor: through.0 + 1,
-            ..Doubts::default()
-        };
-        self.restores.inherit(era, doubts);
-        // New lists need a revision that is not refused, also on an idle store.
-        self.peers.offers.want_new_revision();
+        self.restores.refuse_served(era, through, has_found).await;
+        self.metrics.wrong_copies.inc_by(has_found.into());
     }
 
     /// Whether it notes in etcd where to cut a copy. Caches that share one would otherwise each survey all keys.
@@ -109,7 +102,7 @@ impl Upstream {
 }
 
 impl Mirror {
-    /// Whether the operator has told it to share nothing with other caches, or one has given it a wrong copy.
+    /// Whether the operator has told it to share nothing with other caches, or one has given a wrong copy.
     pub fn has_peers_off(&self) -> bool {
         let upstream: &Arc<Upstream> = &self.upstream;
         upstream.settings.peers == Peers::Never || upstream.peers.are_distrusted.load(Relaxed)

@@ -2,9 +2,9 @@
 //!
 //! A cache's offer names its address, its certificate and the key of its calls. An etcd without users
 //! lets whoever can write one read everything, so a caller gains no right by its call if it has written
-//! its offer lately. With users that does not follow, and the caches share nothing.
+//! its offer lately. Nor does a giver, if it has written its own since the caller's copy began. With users that does not follow, and the caches share nothing.
 //!
-//! An offer has no lease, and costs etcd one write for each start. That of a cache which has gone only
+//! An offer has no lease, and costs etcd one write for each start of any cache. That of a cache which has gone only
 //! costs a dial, and is replaced by the next one at its address.
 
 use std::collections::VecDeque;
@@ -15,7 +15,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
-use tidemark_history::KeyRange;
+use tidemark_history::{KeyRange, Revision};
 use tidemark_kube::own_keys::{OFFERS, name_of_range};
 use tidemark_proto::etcdserverpb::auth_client::AuthClient;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
@@ -59,11 +59,12 @@ pub struct Offers {
     lacked_users: tokio::sync::Mutex<Option<Instant>>,
     /// The present one, and its number.
     credential: Mutex<Option<(Arc<Credential>, u64)>>,
-    written: Mutex<Option<Offer>>,
+    /// The store's revision when the present copy began.
+    copy_began: Mutex<Revision>,
+    /// Its offer, and the revision of that write.
+    written: Mutex<Option<(Offer, i64)>>,
     /// When the last write that succeeded began. It is held during [`Offers::write_again`].
     rewritten: tokio::sync::Mutex<Option<Instant>>,
-    /// Asks for a write of the offer, whatever etcd holds.
-    revision_wanted: Notify,
     /// Told of each caller that was not known, so that a starting cache calls it back at once.
     pub newcomer: Notify,
 }
@@ -79,6 +80,7 @@ struct Reading {
 pub struct StoredOffer {
     key: Bytes,
     pub offer: Offer,
+    revision: i64,
     /// Whether this cache has seen etcd without that write of it, lately and in the present history.
     is_recent: bool,
 }
@@ -112,9 +114,9 @@ impl Offers {
         self.written.lock().is_some()
     }
 
-    /// Has the store make a new revision.
-    pub fn want_new_revision(&self) {
-        self.revision_wanted.notify_one();
+    /// Givers have to show that they could write to etcd after this revision.
+    pub fn copy_began(&self) -> Revision {
+        *self.copy_began.lock()
     }
 
     pub fn credential(&self, port: &PeerPort) -> Arc<Credential> {
@@ -122,8 +124,9 @@ impl Offers {
         self.credential.lock().get_or_insert_with(first).0.clone()
     }
 
-    /// Its offer has to be written again afterwards.
-    pub fn replace_credential(&self, port: &PeerPort) {
+    /// Makes a new credential for a copy from `start`. Its offer has to be written again afterwards.
+    pub fn begin_copy(&self, port: &PeerPort, start: Revision) {
+        *self.copy_began.lock() = start;
         let mut credential = self.credential.lock();
         let number = credential.as_ref().map_or(0, |(_, number)| number + 1);
         *credential = Some((Arc::new(Credential::derive(&port.secret, number)), number));
@@ -169,6 +172,7 @@ impl Offers {
                 Some(StoredOffer {
                     key: it.key,
                     offer: Offer::decode(it.value).ok()?,
+                    revision: it.mod_revision,
                     is_recent: it.mod_revision > marks[0].1,
                 })
             });
@@ -217,6 +221,29 @@ impl Offers {
         self.check_lack_of_users(upstream).await.map(|()| admission)
     }
 
+    /// Fails unless etcd has taken an offer for the server of `giver` after revision `after`.
+    pub async fn check_giver(
+        &self,
+        upstream: &Upstream,
+        giver: &Offer,
+        after: i64,
+    ) -> anyhow::Result<()> {
+        let shows_it = |offers: &[StoredOffer]| {
+            offers.iter().any(|it| {
+                (&it.offer.url, &it.offer.fingerprint) == (&giver.url, &giver.fingerprint)
+                    && it.revision > after
+            })
+        };
+        let latest = self.latest.lock().clone();
+        ensure!(
+            latest.is_some_and(
+                |it| it.continuity == upstream.members.continuity() && shows_it(&it.offers)
+            ) || shows_it(&self.read(upstream).await?),
+            "it has not written its offer since this copy began, so etcd may refuse it by now"
+        );
+        Ok(())
+    }
+
     /// Each question takes an entry of etcd's log.
     async fn check_lack_of_users(&self, upstream: &Upstream) -> anyhow::Result<()> {
         let mut lacked_users = self.lacked_users.lock().await;
@@ -247,7 +274,10 @@ impl Offers {
     ) -> anyhow::Result<()> {
         self.check_lack_of_users(upstream).await?;
         let own = self.own(port).await?;
-        if !present.iter().any(|it| it.offer == own) {
+        let stored = present.iter().find(|it| it.offer == own);
+        let revision = if let Some(stored) = stored {
+            stored.revision
+        } else {
             let address = own.url.rsplit('/').next().unwrap_or_default();
             let put = RequestPut(PutRequest {
                 key: format!("{}{address}", key_prefix(upstream)).into(),
@@ -267,12 +297,12 @@ impl Offers {
                 success: writes.map(|request| RequestOp { request }).collect(),
                 ..TxnRequest::default()
             };
-            call(upstream, |it| async {
+            let writing = call(upstream, |it| async {
                 KvClient::new(it).txn(request).await
-            })
-            .await?;
-        }
-        *self.written.lock() = Some(own);
+            });
+            writing.await?.header.unwrap_or_default().revision
+        };
+        *self.written.lock() = Some((own, revision));
         Ok(())
     }
 
@@ -288,11 +318,25 @@ impl Offers {
         Ok(())
     }
 
+    /// Has the offer written after revision `after`, which etcd has reached.
+    pub async fn write_after(
+        &self,
+        upstream: &Upstream,
+        port: &PeerPort,
+        after: i64,
+    ) -> anyhow::Result<()> {
+        let is_later = |(_, revision): &(Offer, i64)| *revision > after;
+        if self.written.lock().as_ref().is_some_and(is_later) {
+            return Ok(());
+        }
+        self.write_again(upstream, port).await
+    }
+
     /// Writes the offer of a running cache if it is missing or out of date. It leaves one that another
     /// process has put in its place, since two machines may both name an address on loopback.
     async fn renew(&self, upstream: &Upstream, port: &PeerPort) -> anyhow::Result<()> {
         let (present, own) = (self.read(upstream).await?, self.own(port).await?);
-        let is_unchanged = self.written.lock().as_ref() == Some(&own);
+        let is_unchanged = (self.written.lock().as_ref()).is_some_and(|it| it.0 == own);
         match is_unchanged && present.iter().any(|it| it.offer.url == own.url) {
             true => Ok(()),
             false => self.write(upstream, port, &present).await,
@@ -315,16 +359,7 @@ pub async fn keep_offered(upstream: Arc<Upstream>) -> anyhow::Error {
     let (offers, mut has_warned) = (&upstream.peers.offers, false);
     let mut tried: Option<(Instant, Bytes)> = None;
     loop {
-        if timeout(REVIEW_INTERVAL, offers.revision_wanted.notified())
-            .await
-            .is_ok()
-        {
-            while let Some(port) = upstream.peer_port()
-                && offers.write_again(&upstream, port).await.is_err()
-            {
-                sleep(REVIEW_INTERVAL).await;
-            }
-        }
+        sleep(REVIEW_INTERVAL).await;
         let view = upstream.history.view();
         let is_worth_it = view.has_state
             && (view.head.bytes() >= LARGE_STORE_BYTES

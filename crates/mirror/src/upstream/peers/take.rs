@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use super::credential::rank_of;
 use super::link::{Answer, Link, has_lost_store};
 use super::wire::Kind;
-use super::{Contact, PeerPort, wire};
+use super::{Contact, PeerPort, Taken, wire};
 use crate::Peers;
 use crate::cuts::LARGE_STORE_BYTES;
 use crate::upstream::refill::{Attempt, Kept, Ledger, Piece, Provider, Rank, Reader};
@@ -45,6 +45,7 @@ pub struct Taking {
     transfer: OnceLock<Transfer>,
     /// Of each cache that has sent keys. The revision is that of its newest piece.
     givers: Mutex<BTreeMap<Rank, Provenance>>,
+    taken: Mutex<Taken>,
     /// The caches that have neither answered nor failed yet. `None` until they are known.
     silent: watch::Sender<Option<BTreeSet<Rank>>>,
 }
@@ -55,6 +56,7 @@ impl Taking {
             attempt,
             transfer: OnceLock::new(),
             givers: Mutex::default(),
+            taken: Mutex::default(),
             silent: watch::Sender::default(),
         })
     }
@@ -97,11 +99,11 @@ impl Taking {
         pending().await
     }
 
-    /// Call after the last piece. Returns whether any has come from another cache.
-    pub async fn accept(&self) -> Result<bool, NotProvided> {
+    /// Call after the last piece. It gives `None` if none has come from another cache.
+    pub async fn accept(&self) -> Result<Option<Taken>, NotProvided> {
         let givers = Vec::from_iter(self.givers.lock().values().copied());
         let Some(transfer) = self.transfer.get().filter(|_| !givers.is_empty()) else {
-            return Ok(false);
+            return Ok(None);
         };
         transfer.accept_all(&givers).await?;
         let metrics = &self.attempt.upstream.metrics;
@@ -113,7 +115,7 @@ impl Taking {
             from_etcd,
             "took keys from other caches"
         );
-        Ok(true)
+        Ok(Some(std::mem::take(&mut self.taken.lock())))
     }
 
     /// Writes this cache's offer, once the store is known to be worth it.
@@ -130,7 +132,7 @@ impl Taking {
             };
             _ = (ledger.wait_for(is_large)).await;
         }
-        upstream.peers.offers.replace_credential(port);
+        (upstream.peers.offers).begin_copy(port, self.attempt.start.revision);
         upstream.peers.offers.write(upstream, port, &present).await
     }
 
@@ -367,6 +369,7 @@ impl Provider for PeerStream<'_> {
         };
         let piece = self.read(answer.provenance()?, &sent, keys).await?;
         ensure!(piece.keys.start == keys.start, "it left out some keys");
+        (self.follower.taking.taken.lock().held).push(piece.keys.clone());
         match piece
             .keys
             .end

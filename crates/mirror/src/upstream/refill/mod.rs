@@ -24,7 +24,7 @@ pub use self::ledger::{Ledger, Rank, Reader};
 use self::origin::{MIN_PARTS, Origin, survey};
 use self::provider::Part;
 pub use self::provider::{Attempt, Kept, Piece, Provider};
-use super::peers::{Share, Taking};
+use super::peers::{Share, Taken, Taking};
 use super::source::Source;
 use crate::barrier::Probed;
 use crate::index::{Index, Snapshot};
@@ -44,8 +44,8 @@ pub struct Copy {
     pub state: Snapshot,
     pub index: Index,
     pub newest: Revision,
-    /// Whether any of it has come from other caches.
-    pub is_from_peers: bool,
+    /// `None` if none of it has come from other caches.
+    pub from_peers: Option<Taken>,
     /// Other caches are given this until the copy is published.
     _share: Arc<Share>,
 }
@@ -94,7 +94,7 @@ async fn attempt_copy(
     let assembling = threads::run_alone(async move { assemble(catalog, parts, share) });
     let (copy, accepted) = futures::join!(assembling, taking.accept());
     Ok(Copy {
-        is_from_peers: accepted?,
+        from_peers: accepted?,
         ..copy
     })
 }
@@ -116,7 +116,7 @@ fn assemble(catalog: Arc<Catalog>, mut parts: Vec<Part>, share: Arc<Share>) -> C
         state,
         index,
         newest,
-        is_from_peers: false,
+        from_peers: None,
         _share: share,
     }
 }
