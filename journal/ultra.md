@@ -22,6 +22,10 @@ On that one machine, with no shared collections, costs grew in step with the fle
 That link has no tunnel, which loses packets and competes for the edge's cores. Six machines with one edge can tell the two apart.
 They showed that the edge overfills its tunnel. So twelve machines were to tell **whether a stricter pace helps controllers and nodes.**
 
+**Do 100,000 real nodes resume within 5 s behind our balancer, and lose no watch?** They should also relist within 1.5 times what the links allow, and come through a rolling restart with no relist, and through a power cut of the store's leader.
+On one machine, 4,000 of them now [resume in a quarter of 0.7.0's time](where-the-time-goes.md#on-one-machine). But its 32 cores hold only 8,000 with their clients, and loopback loses no dial.
+So a tenth runs first, on edges with 500 nodes for each core, and the whole only if that is well.
+
 ## The machines, and their floors
 
 There were 68 virtual machines. The members, the full caches and the coordinator had 8 cores, and 24 edges and 37 hosts of clients had 4. Traffic crosses tunnels that take about 3 core-seconds for a GB.
