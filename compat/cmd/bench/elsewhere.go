@@ -12,8 +12,13 @@ import (
 	"syscall"
 	"time"
 
+	"k8s.io/client-go/kubernetes"
+
 	"tidemark/compat/internal/harness"
 )
+
+// layoutScenarios are those in which somebody else can make the faults.
+var layoutScenarios = []string{"resume-haproxy", "resume-prompt", "resume-refused", "dead-haproxy", "relabel-haproxy", "upgrade-haproxy"}
 
 // layOut writes the keys and the scripts of servers that run on other machines.
 func layOut(args []string) {
@@ -72,4 +77,35 @@ func lastMomentWhile(isListening bool, server *harness.Server, last time.Time) t
 		}
 		last = asked
 	}
+}
+
+// awaitLoss returns once the first of the servers has gone silent, with the last moment at which it answered.
+func awaitLoss(servers []*harness.Server, member string) (at time.Time, awaitReturn func()) {
+	log.Printf("cut off %s, %s and %s now", servers[0].Name, servers[1].Name, member)
+	// This outlasts a lost packet, and ends before the balancer closes the cache's connections.
+	const silence = 750 * time.Millisecond
+	for at = time.Now(); time.Since(at) < silence; time.Sleep(20 * time.Millisecond) {
+		asked := time.Now()
+		if connection, err := net.DialTimeout("tcp", servers[0].Address(), silence/4); err == nil {
+			connection.Close()
+			at = asked
+		}
+	}
+	return at, func() {
+		log.Print("let them return now")
+		harness.AwaitElsewhere(servers)
+	}
+}
+
+// awaitReplacement returns once a kube-apiserver is ready under another version than old.
+func (s *storm) awaitReplacement(server *harness.Server, old string) {
+	log.Printf("replace %s now", server.Name)
+	api := kubernetes.NewForConfigOrDie(s.plane.AdminConfig(server.HTTP))
+	for {
+		if info, err := api.ServerVersion(); err == nil && info.GitVersion != old {
+			break
+		}
+		time.Sleep(time.Second / 2)
+	}
+	harness.AwaitElsewhere([]*harness.Server{server})
 }

@@ -19,20 +19,31 @@ import (
 var machineScenarios = []string{"dead-haproxy", "frozen-haproxy", "dead-after-restart-haproxy", "frozen-after-restart-haproxy"}
 
 // doomed is the number of the machine that is lost. It follows the seed, in case a cache favours the first of its servers.
-func (s *storm) doomed() int { return int(s.Seed % uint64(len(s.machines))) }
+func (s *storm) doomed() int { return int(s.Seed % uint64(len(s.plane.Store.Stores))) }
+
+// doomedServers are the caches and the kube-apiserver of that machine. In a layout they are those with its number.
+func (s *storm) doomedServers() []*harness.Server {
+	if s.isElsewhere {
+		return []*harness.Server{s.servers[s.doomed()], s.plane.APIServers[s.doomed()]}
+	}
+	return s.machines[s.doomed()].Servers
+}
 
 // survivors are those of servers that run on other machines.
 func (s *storm) survivors(servers []*harness.Server) []*harness.Server {
 	return slices.DeleteFunc(slices.Clone(servers), func(server *harness.Server) bool {
-		return slices.Contains(s.machines[s.doomed()].Servers, server)
+		return slices.Contains(s.doomedServers(), server)
 	})
 }
 
 // loseMachine records how soon the fleet is fresh again, from the moment at which the machine is lost.
 func (s *storm) loseMachine(scenario string) {
 	// The manual has the balancer's machine load this file.
-	harness.MustRun(s, "", "sysctl", "-q", "--load="+harness.InRepository("deploy/haproxy-sysctl.conf"))
-	s.leadFrom(s.etcds[s.doomed()])
+	if !s.isElsewhere {
+		harness.MustRun(s, "", "sysctl", "-q", "--load="+harness.InRepository("deploy/haproxy-sysctl.conf"))
+	}
+	defer s.writeAtSurvivors()()
+	s.leadFromDoomed()
 	run := s.begin(scenario)
 	if strings.Contains(scenario, "-after-restart-") {
 		s.stop(s.servers, syscall.SIGKILL)
@@ -41,11 +52,7 @@ func (s *storm) loseMachine(scenario string) {
 		s.start(s.servers)
 		s.awaitSync(start)
 		time.Sleep(aftermath)
-		s.leadFrom(s.etcds[s.doomed()])
-	}
-	lose := s.machines[s.doomed()].Freeze
-	if strings.HasPrefix(scenario, "dead-") {
-		lose = s.machines[s.doomed()].Die
+		s.leadFromDoomed()
 	}
 	question := Question{}
 	for _, server := range s.survivors(s.servers) {
@@ -56,9 +63,8 @@ func (s *storm) loseMachine(scenario string) {
 
 	// The first look finds the connections that the fault will end at once, and the second those that were made in between.
 	s.crew.tell("NoteSessions", None{})
-	log.Printf("machine %d is lost", s.doomed()+1)
-	question.Start = time.Now()
-	comeBack := lose()
+	lost, comeBack := s.lose(scenario)
+	question.Start = lost
 	s.crew.tell("NoteSessions", None{})
 	stopReading := s.readAsAdministrator(scenario)
 	time.Sleep(time.Until(question.Start.Add(fleet.Horizon + fleet.Grace)))
@@ -75,16 +81,41 @@ func (s *storm) loseMachine(scenario string) {
 	comeBack()
 }
 
-// leadFrom makes a member of etcd the leader.
-func (s *storm) leadFrom(member *harness.Server) {
-	client := harness.EtcdClient(s, s.plane.Store, member.Endpoint)
-	wanted, err := client.Status(harness.Context(s), member.Endpoint)
+func (s *storm) lose(scenario string) (at time.Time, comeBack func()) {
+	if s.isElsewhere {
+		return awaitLoss(s.doomedServers(), s.plane.Store.Stores[s.doomed()].Name)
+	}
+	log.Printf("machine %d is lost", s.doomed()+1)
+	machine, at := s.machines[s.doomed()], time.Now()
+	if strings.HasPrefix(scenario, "dead-") {
+		return at, machine.Die()
+	}
+	return at, machine.Freeze()
+}
+
+// writeAtSurvivors keeps the writers away from the doomed member, until undo is called.
+func (s *storm) writeAtSurvivors() (undo func()) {
+	store := s.plane.Store
+	s.writersClient.SetEndpoints(slices.Delete(store.Endpoints(), s.doomed(), s.doomed()+1)...)
+	s.pods.Resolver, s.endpointSlices.Resolver = s.writersClient, s.writersClient
+	return func() {
+		s.writersClient.SetEndpoints(store.Endpoints()...)
+		s.pods.Resolver, s.endpointSlices.Resolver = nil, nil
+	}
+}
+
+// leadFromDoomed makes the doomed member of etcd the leader.
+func (s *storm) leadFromDoomed() {
+	members := s.plane.Store.Endpoints()
+	doomed := members[s.doomed()]
+	client := harness.EtcdClient(s, s.plane.Store, doomed)
+	wanted, err := client.Status(harness.Context(s), doomed)
 	require.NoError(s, err)
-	for _, other := range s.etcds {
-		status, err := client.Status(harness.Context(s), other.Endpoint)
+	for _, other := range members {
+		status, err := client.Status(harness.Context(s), other)
 		require.NoError(s, err)
-		if other != member && status.Header.MemberId == wanted.Leader {
-			_, err = harness.EtcdClient(s, s.plane.Store, other.Endpoint).MoveLeader(harness.Context(s), wanted.Header.MemberId)
+		if other != doomed && status.Header.MemberId == wanted.Leader {
+			_, err = harness.EtcdClient(s, s.plane.Store, other).MoveLeader(harness.Context(s), wanted.Header.MemberId)
 			require.NoError(s, err)
 		}
 	}

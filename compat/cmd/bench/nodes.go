@@ -94,7 +94,8 @@ func (s *storm) setUp(f *nodesFlags, route string) {
 		s.etcds = s.stores
 	}
 	endpointSlices := fleet.EndpointSlices{Seed: s.Seed, Services: f.services}
-	s.pods, s.endpointSlices = s.load(store, s.Population), s.load(store, endpointSlices)
+	s.writersClient = harness.EtcdClient(s, store, store.Endpoints()...)
+	s.pods, s.endpointSlices = s.load(s.Population), s.load(endpointSlices)
 	log.Print("the store is loaded")
 
 	switch flags := strings.Fields(f.apiServerFlags); {
@@ -137,15 +138,10 @@ func (s *storm) setUp(f *nodesFlags, route string) {
 }
 
 // load fills the store with objects, and returns their writer.
-func (s *storm) load(store cluster.Description, objects fleet.Objects) *fleet.Writer {
-	client := harness.EtcdClient(s, store, store.Endpoints()...)
-	writer := fleet.NewWriter(objects, s.Seed, client, serializer(runtime.ContentTypeProtobuf).Serializer)
+func (s *storm) load(objects fleet.Objects) *fleet.Writer {
+	writer := fleet.NewWriter(objects, s.Seed, s.writersClient, serializer(runtime.ContentTypeProtobuf).Serializer)
 	writer.RetriesRefusals = true
 	require.NoError(s, writer.Load(s.Context()))
-	if s.machines != nil {
-		client.SetEndpoints(slices.Delete(store.Endpoints(), s.doomed(), s.doomed()+1)...)
-		writer.Resolver = client
-	}
 	return writer
 }
 

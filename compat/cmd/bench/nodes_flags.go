@@ -70,16 +70,15 @@ func (f *nodesFlags) playsOnly(passes func(scenario string) bool) bool {
 	return !slices.ContainsFunc(f.scenarios, func(name string) bool { return !passes(name) })
 }
 
-func (f *nodesFlags) isOnMachines() bool { return f.playsAny(machineScenarios) }
+func (f *nodesFlags) isOnMachines() bool { return f.layout == "" && f.playsAny(machineScenarios) }
 
 // objection says why the flags do not go together, or is empty.
 func (f *nodesFlags) objection() string {
-	isResume := func(name string) bool { return strings.HasPrefix(name, "resume-") && name != "resume-socket" }
-	isOneResume := slices.Equal(f.routes, []string{"tidemark"}) && f.playsOnly(isResume)
+	suitsLayout := slices.Equal(f.routes, []string{"tidemark"}) && f.playsOnly(func(name string) bool { return slices.Contains(layoutScenarios, name) })
 	isOnLocalEtcd := f.store == string(harness.OnEtcd) && f.layout == "" && f.listen == ""
 	switch {
-	case f.layout != "" && (!isOneResume || f.hasSlowCache || f.restarted == "all"):
-		return "-layout takes only -routes tidemark and resumes with no socket. Restarts and slow caches are yours to make"
+	case f.layout != "" && (!suitsLayout || f.hasSlowCache || f.restarted == "all"):
+		return "-layout takes only -routes tidemark and " + strings.Join(layoutScenarios, ", ") + ". Faults and slow caches are yours to make"
 	case f.MountsPerNode < fleet.MountsPerPod || f.nodesPerAddress < 1 || f.etcdMBPerSecond < 0:
 		return "-mounts must be at least its default, -nodes-per-address positive, and -etcd-cap not negative"
 	case f.nodesPerAddress > 1 && !f.playsOnly(func(name string) bool { return strings.HasSuffix(name, "-haproxy") }):
@@ -88,7 +87,7 @@ func (f *nodesFlags) objection() string {
 		return "-etcd-cap needs etcd and the workers on loopback"
 	case f.writer == "kubelets" && f.playsAny([]string{restoreScenario}):
 		return restoreScenario + " needs -pod-writes store"
-	case (f.addOn != "none" || f.hasSlowCache) && f.playsAny(machineScenarios, upgradeScenarios, calmScenarios, joinScenarios):
+	case (f.addOn != "none" || f.hasSlowCache) && f.layout == "" && f.playsAny(machineScenarios, upgradeScenarios, calmScenarios, joinScenarios):
 		return "-add-on and -slow-cache are only for restarts"
 	case f.playsAny(joinScenarios) && f.caches < 2:
 		return "a cache can only join others, so give -caches 2 or more"

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"k8s.io/client-go/rest"
 
 	"tidemark/compat/internal/fleet"
@@ -33,6 +34,7 @@ type storm struct {
 	crew crew
 	// endpointSlices is nil if nobody reads any.
 	pods, endpointSlices *fleet.Writer
+	writersClient        *clientv3.Client
 	record               recorder
 	noteRestart          func(scenario string, start time.Time, seconds map[string][]float64)
 	tracer               tracer

@@ -40,22 +40,11 @@ func (s *storm) upgrade(scenario string) {
 	start := time.Now()
 	stopReading := s.readAsAdministrator(scenario)
 	for i, server := range s.plane.APIServers {
-		replaced := []*harness.Server{server}
-		if s.behind != nil {
-			replaced = s.withThoseBehind(i, i+1)
+		if s.isElsewhere {
+			s.awaitReplacement(server, old)
+		} else {
+			s.replace(scenario, i, old, start)
 		}
-		pid := server.PID
-		kill := time.AfterFunc(gracePeriod, func() { _ = syscall.Kill(pid, syscall.SIGKILL) })
-		s.stop(replaced, syscall.SIGTERM)
-		kill.Stop()
-		server.Argv = slices.DeleteFunc(server.Argv, func(flag string) bool { return strings.HasPrefix(flag, "--version=") })
-		if strings.HasPrefix(scenario, "relabel-") {
-			release, _, _ := strings.Cut(old, "-")
-			server.Argv = append(server.Argv, fmt.Sprintf("--version=%s-vendor.%d", release, start.Unix()))
-		} else if program := slices.Index(server.Argv, harness.Oldest.Program("kube-apiserver")); program >= 0 {
-			server.Argv[program] = harness.Newest.Program("kube-apiserver")
-		}
-		s.start(replaced)
 		version := s.version(server)
 		require.NotEqual(s, old, version, "%s was not upgraded", server.Name)
 		log.Printf("%s went from %s to %s", server.Name, old, version)
@@ -74,6 +63,27 @@ func (s *storm) upgrade(scenario string) {
 	stopReading()
 	s.record(scenario+": resources whose objects changed their form", "%s", cmp.Or(strings.Join(s.learnNewForms(), " "), "none"))
 	run.end(start, start, fresh)
+}
+
+// replace stops the kube-apiserver with that number, and starts its successor.
+func (s *storm) replace(scenario string, i int, old string, start time.Time) {
+	server := s.plane.APIServers[i]
+	replaced := []*harness.Server{server}
+	if s.behind != nil {
+		replaced = s.withThoseBehind(i, i+1)
+	}
+	pid := server.PID
+	kill := time.AfterFunc(gracePeriod, func() { _ = syscall.Kill(pid, syscall.SIGKILL) })
+	s.stop(replaced, syscall.SIGTERM)
+	kill.Stop()
+	server.Argv = slices.DeleteFunc(server.Argv, func(flag string) bool { return strings.HasPrefix(flag, "--version=") })
+	if strings.HasPrefix(scenario, "relabel-") {
+		release, _, _ := strings.Cut(old, "-")
+		server.Argv = append(server.Argv, fmt.Sprintf("--version=%s-vendor.%d", release, start.Unix()))
+	} else if program := slices.Index(server.Argv, harness.Oldest.Program("kube-apiserver")); program >= 0 {
+		server.Argv[program] = harness.Newest.Program("kube-apiserver")
+	}
+	s.start(replaced)
 }
 
 func (s *storm) version(apiServer *harness.Server) string {
