@@ -200,6 +200,11 @@ impl Collection {
         self.kind == "Pod" && self.group.is_empty()
     }
 
+    /// Whether it holds one of these built-in kinds, which are separated by spaces.
+    pub(crate) fn is_one_of(&self, kinds: &str) -> bool {
+        !self.is_custom && kinds.split(' ').any(|it| it == self.kind)
+    }
+
     /// Whether it holds what a store of 0.5.0 took for pods, when that wrote a note.
     pub(crate) fn holds_plain_pods(&self) -> bool {
         self.holds_pods() && self.version == "v1" && self.equivalent_api_versions.is_empty()

@@ -1,7 +1,7 @@
-//! The documents that tell clients what is served, in their unaggregated form.
+//! The documents that tell clients what is served.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde_json::{Value, json};
@@ -12,6 +12,11 @@ use crate::openapi;
 
 /// The Kubernetes release whose read API is served. Clients choose features by it.
 const KUBERNETES_MINOR: &str = "34";
+
+/// The `Content-Type` of aggregated discovery, by which clients tell it from the plain form.
+pub(crate) const AGGREGATED: &str =
+    "application/json;g=apidiscovery.k8s.io;v=v2;as=APIGroupDiscoveryList";
+const SUBRESOURCE_VERBS: [&str; 3] = ["get", "patch", "update"];
 
 /// The document at the path with these segments.
 pub(crate) fn document(catalog: &Catalog, path: &[&str]) -> Option<Value> {
@@ -32,7 +37,7 @@ pub(crate) fn document(catalog: &Catalog, path: &[&str]) -> Option<Value> {
         })),
         ["api"] => Some(json!({
             "kind": "APIVersions",
-            "versions": groups(catalog).get(""),
+            "versions": groups(catalog).get("").map(|it| Vec::from_iter(it.keys())),
             "serverAddressByClientCIDRs": [],
         })),
         ["apis"] => {
@@ -54,15 +59,39 @@ pub(crate) fn document(catalog: &Catalog, path: &[&str]) -> Option<Value> {
     }
 }
 
-fn groups(catalog: &Catalog) -> BTreeMap<&str, BTreeSet<&str>> {
-    let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
+/// All that `/api` leads to if it `is_core`, or else `/apis`, in one document.
+pub(crate) fn aggregated(catalog: &Catalog, is_core: bool) -> Value {
+    let version = |(version, collections): (&&str, &Vec<&Arc<Collection>>)| {
+        let resources = Vec::from_iter(collections.iter().map(|it| aggregated_entry(catalog, it)));
+        json!({"version": version, "resources": resources, "freshness": "Current"})
+    };
+    let chosen = (groups(catalog).into_iter()).filter(|(name, _)| name.is_empty() == is_core);
+    let items = Vec::from_iter(chosen.map(|(name, versions)| {
+        let versions = Vec::from_iter(by_preference(&versions).into_iter().map(version));
+        json!({"metadata": {"name": name}, "versions": versions})
+    }));
+    json!({"kind": "APIGroupDiscoveryList", "apiVersion": "apidiscovery.k8s.io/v2", "metadata": {}, "items": items})
+}
+
+/// The collections of one group, by their version.
+type Versions<'a> = BTreeMap<&'a str, Vec<&'a Arc<Collection>>>;
+
+fn groups(catalog: &Catalog) -> BTreeMap<&str, Versions<'_>> {
+    let mut groups = BTreeMap::<_, Versions>::new();
     for collection in catalog.served() {
-        groups
-            .entry(&*collection.group)
+        let versions = groups.entry(&*collection.group).or_default();
+        versions
+            .entry(&collection.version)
             .or_default()
-            .insert(&*collection.version);
+            .push(collection);
     }
     groups
+}
+
+fn by_preference<'a>(versions: &'a Versions) -> Vec<(&'a &'a str, &'a Vec<&'a Arc<Collection>>)> {
+    let mut versions = Vec::from_iter(versions);
+    versions.sort_by_key(|(it, _)| Reverse(priority(it)));
+    versions
 }
 
 /// Kubernetes prefers the more stable version, and then the higher one. `None` if it has another form.
@@ -74,12 +103,12 @@ fn priority(version: &str) -> Option<(u8, u64, u64)> {
     Some((stability, major.parse().ok()?, minor.parse().ok()?))
 }
 
-fn group(name: &str, versions: &BTreeSet<&str>) -> Value {
-    let mut versions = Vec::from_iter(versions);
-    versions.sort_by_key(|it| Reverse(priority(it)));
-    let versions: Vec<_> = versions
+fn group(name: &str, versions: &Versions) -> Value {
+    let versions: Vec<_> = by_preference(versions)
         .iter()
-        .map(|version| json!({"groupVersion": format!("{name}/{version}"), "version": version}))
+        .map(
+            |(version, _)| json!({"groupVersion": format!("{name}/{version}"), "version": version}),
+        )
         .collect();
     json!({
         "kind": "APIGroup",
@@ -100,38 +129,71 @@ fn resources(catalog: &Catalog, api_version: &str) -> Option<Value> {
     })
 }
 
-/// The collection, and its subresource.
+/// The collection, and its subresources.
 fn entries(catalog: &Catalog, collection: &Arc<Collection>) -> Vec<Value> {
-    let Collection {
-        plural,
-        kind,
-        namespaced,
-        ..
-    } = &**collection;
-    let is_stored = !catalog.implies(collection);
-    let verbs = match is_stored {
-        true => &[
-            "create", "delete", "get", "list", "patch", "update", "watch",
-        ][..],
-        false => &["get", "list", "watch"],
-    };
     let mut entries = vec![json!({
-        "name": plural,
-        "singularName": kind.to_lowercase(),
-        "kind": kind,
-        "namespaced": namespaced,
-        "verbs": verbs,
+        "name": collection.plural,
+        "singularName": collection.kind.to_lowercase(),
+        "kind": collection.kind,
+        "namespaced": collection.namespaced,
+        "verbs": verbs(catalog, collection),
         "shortNames": collection.short_names,
         "categories": collection.categories,
     })];
-    if is_stored && collection.has_status {
-        entries.push(json!({
-            "name": format!("{plural}/status"),
-            "singularName": "",
-            "kind": kind,
-            "namespaced": namespaced,
-            "verbs": ["get", "patch", "update"],
-        }));
+    for (name, other_type) in subresources(catalog, collection) {
+        let mut entry = other_type.unwrap_or_else(|| json!({"kind": collection.kind}));
+        entry["name"] = format!("{}/{name}", collection.plural).into();
+        entry["singularName"] = "".into();
+        entry["namespaced"] = collection.namespaced.into();
+        entry["verbs"] = SUBRESOURCE_VERBS.as_slice().into();
+        entries.push(entry);
     }
     entries
+}
+
+fn aggregated_entry(catalog: &Catalog, collection: &Arc<Collection>) -> Value {
+    // As in kube-apiserver, a resource's own group and version are left empty.
+    let own_type = json!({"group": "", "version": "", "kind": collection.kind});
+    let subresources = subresources(catalog, collection).map(|(name, other_type)| {
+        json!({"subresource": name, "responseKind": other_type.as_ref().unwrap_or(&own_type), "verbs": SUBRESOURCE_VERBS})
+    });
+    json!({
+        "resource": collection.plural,
+        "singularResource": collection.kind.to_lowercase(),
+        "responseKind": own_type,
+        "scope": if collection.namespaced { "Namespaced" } else { "Cluster" },
+        "verbs": verbs(catalog, collection),
+        "shortNames": collection.short_names,
+        "categories": collection.categories,
+        "subresources": Vec::from_iter(subresources),
+    })
+}
+
+fn verbs(catalog: &Catalog, collection: &Arc<Collection>) -> &'static [&'static str] {
+    match catalog.implies(collection) {
+        true => &["get", "list", "watch"],
+        false => &[
+            "create",
+            "delete",
+            "deletecollection",
+            "get",
+            "list",
+            "patch",
+            "update",
+            "watch",
+        ],
+    }
+}
+
+/// The name of each, and its type if that is not the collection's.
+fn subresources(
+    catalog: &Catalog,
+    collection: &Arc<Collection>,
+) -> impl Iterator<Item = (&'static str, Option<Value>)> {
+    let scale = || json!({"group": "autoscaling", "version": "v1", "kind": "Scale"});
+    let has_status = collection.has_status && !catalog.implies(collection);
+    let scale = collection.has_scale().then(|| ("scale", Some(scale())));
+    scale
+        .into_iter()
+        .chain(has_status.then_some(("status", None)))
 }

@@ -77,7 +77,7 @@ pub use meaning::Meaning;
 pub use record::{CollectionsRecord, RecordError};
 pub use record_of_0_5::RecordOf05;
 pub use render::{EventType, ListMeta, Renderer, Stored};
-pub use request::{Freshness, Read, Request, Verb, WatchStart};
+pub use request::{Freshness, Read, Request, Subresource, Verb, WatchStart};
 pub use selector::{MAX_NAME_BYTES, MAX_REQUIREMENTS, MAX_SELECTOR_BYTES, Selector};
 pub use status::Status;
 pub use table::Column;

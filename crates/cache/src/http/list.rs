@@ -6,7 +6,7 @@ use axum::body::Body;
 use futures::StreamExt;
 use http::Response;
 use tidemark_history::HistoryId;
-use tidemark_kube::{Continue, Decoded, Freshness, ListMeta, Status};
+use tidemark_kube::{Continue, Decoded, Freshness, ListMeta, Status, Subresource};
 use tidemark_mirror::Record;
 use tidemark_mirror::selection::{SCAN_STEP, Selection, Unreadable};
 use tidemark_mirror::source::State;
@@ -39,6 +39,9 @@ pub async fn get(call: &Call, freshness: Freshness) -> Result<Response<Body>, St
     prepare::few(found.as_slice(), &mut renderer)?;
     let encoding = renderer.format().encoding;
     let mut response = match &found {
+        Some(record) if call.read.subresource == Some(Subresource::Scale) => {
+            Box::pin(scale(call, record.clone())).await?
+        }
         Some(record) if record.value.len() > CHUNK_BYTES => {
             // Boxed, because few gets come here and all would pay for its size.
             let pieces = Box::pin(objects::large_object(call, renderer, record)).await?;
@@ -57,6 +60,14 @@ pub async fn get(call: &Call, freshness: Freshness) -> Result<Response<Body>, St
     };
     describe(&mut response, revision, None);
     Ok(response)
+}
+
+/// It parses the whole object, so it leaves the threads that deliver events.
+async fn scale(call: &Call, record: Arc<Record>) -> Result<Response<Body>, Status> {
+    let read = call.read.clone();
+    let showing = move || read.scale((&record.value.read(), record.mod_revision));
+    let (body, encoding) = call.api.on_other_cores(&call.transfer, showing).await?;
+    Ok(response(encoding.content_type(), body))
 }
 
 /// `continued` is the history that the first page came from, if this is a later one.

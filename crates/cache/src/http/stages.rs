@@ -33,7 +33,7 @@ struct Watching {
 
 /// A request that may be answered.
 enum Authorized {
-    Document(Vec<u8>),
+    Document(Vec<u8>, &'static str),
     Call(Arc<Call>),
 }
 
@@ -51,11 +51,7 @@ impl HttpApi {
                     Ok(response) => break Ok(response),
                     refusal => refusal,
                 },
-                Ok(Authorized::Document(document)) => {
-                    let content_type = match document.is_empty() {
-                        true => "application/octet-stream",
-                        false => Encoding::Json.content_type(),
-                    };
+                Ok(Authorized::Document(document, content_type)) => {
                     let answer = Ok(response(content_type, document));
                     Box::pin(self.conclude(peer, request, &attempt, answer)).await
                 }
@@ -96,7 +92,9 @@ impl HttpApi {
         attempt: &Attempt,
     ) -> Result<Authorized, Status> {
         let mut read = match self.classify(&attempt.definitions.catalog, request)? {
-            Request::Document(document) => return Ok(Authorized::Document(document)),
+            Request::Document(document, content_type) => {
+                return Ok(Authorized::Document(document, content_type));
+            }
             Request::Read(read) => read,
         };
         // The TLS handshake has authenticated the peer already.

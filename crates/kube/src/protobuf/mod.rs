@@ -22,7 +22,7 @@ pub(crate) use extract::{decode, decode_layout, identity};
 pub(crate) use from_json::from_json;
 pub(crate) use layout::Layout;
 pub(crate) use routes::Routes;
-pub(crate) use schema::MessageId;
+pub(crate) use schema::{MemberRule, MessageId, PatchStrategy};
 pub(crate) use to_json::{checked_to_json, to_json};
 
 /// Why an object cannot be converted without loss.

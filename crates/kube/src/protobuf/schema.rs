@@ -53,6 +53,26 @@ pub(super) struct Message {
     pub members: Vec<Field>,
     /// A bit for each position in `fields`, unless JSON surely leaves that field out when it is absent.
     pub shown_if_absent: u64,
+    /// The members that have another strategy than the usual one.
+    patch_strategies: Vec<(&'static str, PatchStrategy)>,
+}
+
+/// What a strategic merge patch does with a member that the object has too.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum PatchStrategy {
+    /// It merges an object, and replaces a list.
+    Usual,
+    Replace,
+    /// It merges a list, by this member of the items unless they are strings.
+    Merge(Option<&'static str>),
+}
+
+/// What a strategic merge patch needs to know of a member.
+#[derive(Clone, Copy)]
+pub(crate) struct MemberRule {
+    pub strategy: PatchStrategy,
+    /// Its type, or that of its items, if that has named members.
+    pub message: Option<MessageId>,
 }
 
 /// What a message looks like in JSON.
@@ -127,6 +147,18 @@ impl MessageId {
         self.get().members.iter().any(|it| it.name == name)
     }
 
+    /// `None` if its JSON object has no member of this name.
+    pub(crate) fn rule_for(self, name: &str) -> Option<MemberRule> {
+        let own = self.get();
+        let message = match own.members.iter().find(|it| it.name == name)?.kind {
+            Type::Message(message) if message.get().form == Form::Object => Some(message),
+            _ => None,
+        };
+        let strategy = own.patch_strategies.iter().find(|(it, _)| *it == name);
+        let strategy = strategy.map_or(PatchStrategy::Usual, |(_, it)| *it);
+        Some(MemberRule { strategy, message })
+    }
+
     pub(super) fn get(self) -> &'static Message {
         &SCHEMA.messages[usize::from(self.0)]
     }
@@ -183,6 +215,7 @@ impl Schema {
                 words => {
                     let field = self.field(words);
                     self.add(message, field);
+                    self.add_patch_strategy(message, field, line.split(' ').nth(5));
                 }
             }
         }
@@ -235,6 +268,21 @@ impl Schema {
         let may_show = !field.is_optional || field.inlined().is_some() || was_null;
         message.shown_if_absent |= u64::from(may_show) << message.fields.len();
         message.fields.push(field);
+    }
+
+    fn add_patch_strategy(&mut self, to: MessageId, field: Field, word: Option<&'static str>) {
+        let strategies = match (field.inlined(), word) {
+            (Some(inlined), _) => self.messages[usize::from(inlined.0)]
+                .patch_strategies
+                .clone(),
+            (None, None) => return,
+            (None, Some("replace")) => vec![(field.name, PatchStrategy::Replace)],
+            (None, Some(word)) => vec![(
+                field.name,
+                PatchStrategy::Merge(word.strip_prefix("merge:")),
+            )],
+        };
+        (self.messages[usize::from(to.0)].patch_strategies).extend(strategies);
     }
 
     /// A message may be named before its fields are given, since some contain themselves.

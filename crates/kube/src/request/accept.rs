@@ -4,6 +4,8 @@ use crate::collection::Collection;
 use crate::format::{Encoding, Format, IncludeObject, Shape};
 use crate::status::Status;
 
+const DISCOVERY_LIST: &str = "APIGroupDiscoveryList";
+
 /// The format that the client prefers, and whether it also takes that shape in the other encoding.
 pub(super) fn negotiate(
     collection: &Collection,
@@ -45,7 +47,7 @@ pub(super) fn negotiate(
     Ok((format, best(accept, is_other).is_some()))
 }
 
-/// The format of the answer to a write, which is never a table.
+/// The format of the answer to a write or of a `/scale`, which is never a table.
 pub(super) fn negotiate_for_write(collection: &Collection, accept: &str) -> Result<Format, Status> {
     let offer = |encoding, kind: &str| {
         let shape = match kind {
@@ -64,6 +66,14 @@ pub(super) fn require_json(accept: &str) -> Result<(), Status> {
         is_plain_json(encoding, kind).then_some(())
     })
     .ok_or_else(|| refusal(accept, "application/json is"))
+}
+
+pub(super) fn prefers_aggregated_discovery(accept: &str) -> bool {
+    let is_aggregated = |encoding, kind: &str| match (encoding, kind) {
+        (Encoding::Json, "" | DISCOVERY_LIST) => Some(kind == DISCOVERY_LIST),
+        _ => None,
+    };
+    best(accept, is_aggregated) == Some(true)
 }
 
 impl Encoding {
@@ -118,6 +128,10 @@ fn media_range(range: &str) -> Option<(Encoding, &str, f32)> {
     } else {
         return None;
     };
-    let is_known = kind.is_empty() || (group, version) == ("meta.k8s.io", "v1");
+    let is_known = match kind {
+        "" => true,
+        DISCOVERY_LIST => (group, version) == ("apidiscovery.k8s.io", "v2"),
+        _ => (group, version) == ("meta.k8s.io", "v1"),
+    };
     (is_known && quality > 0.0).then_some((encoding, kind, quality))
 }

@@ -28,8 +28,8 @@ const USUAL_SEGMENTS: usize = 8;
 /// A valid request.
 #[derive(Clone, Debug)]
 pub enum Request {
-    /// Discovery or `/version`, already answered: this is the JSON body, or an empty protobuf message.
-    Document(Vec<u8>),
+    /// Discovery or `/version`, already answered: this is the body, and its `Content-Type`.
+    Document(Vec<u8>, &'static str),
     /// A get, list or watch.
     Read(Read),
 }
@@ -43,6 +43,8 @@ pub struct Read {
     pub selector: Selector,
     /// Where they lie: the selector's range, less what earlier pages covered. It always has an end.
     pub keys: KeyRange,
+    /// The part of the object that a get asks for.
+    pub subresource: Option<Subresource>,
     /// How to write them.
     pub format: Format,
     /// Whether the client also takes that shape in the other encoding.
@@ -51,6 +53,26 @@ pub struct Read {
     pub error_encoding: Encoding,
     /// When the client wants the answer to end, if it said.
     pub timeout: Option<Duration>,
+}
+
+/// What a path may name after an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Subresource {
+    /// The whole object, of which only the status is written.
+    Status,
+    /// A workload's number of replicas.
+    Scale,
+}
+
+impl Subresource {
+    /// The one of this `name`, if `collection` has it.
+    pub fn of(collection: &Collection, name: &str) -> Option<Self> {
+        match name {
+            "status" if collection.has_status => Some(Self::Status),
+            "scale" if collection.has_scale() => Some(Self::Scale),
+            _ => None,
+        }
+    }
 }
 
 /// The three ways to read.
@@ -137,12 +159,25 @@ impl Request {
         // kubectl turns to this for a kind that is not served. Given a message with no fields, it
         // says that there is no such kind, and otherwise only that it failed to download OpenAPI.
         if segments == ["openapi", "v2"] && accept.contains("protobuf") {
-            return Ok(Self::Document(Vec::new()));
+            return Ok(Self::Document(Vec::new(), "application/octet-stream"));
+        }
+        let is_aggregated =
+            matches!(*segments, ["api" | "apis"]) && accept::prefers_aggregated_discovery(accept);
+        if is_aggregated {
+            Options::parse(query)?;
+            let document = discovery::aggregated(catalog, segments == ["api"]);
+            return Ok(Self::Document(
+                format!("{document}\n").into_bytes(),
+                discovery::AGGREGATED,
+            ));
         }
         if let Some(document) = discovery::document(catalog, &segments) {
             Options::parse(query)?;
             accept::require_json(accept)?;
-            return Ok(Self::Document(format!("{document}\n").into_bytes()));
+            return Ok(Self::Document(
+                format!("{document}\n").into_bytes(),
+                Encoding::Json.content_type(),
+            ));
         }
         Target::find(catalog, &segments)?
             .read(catalog, &Options::parse(query)?, accept)
@@ -207,8 +242,7 @@ struct Target<'a> {
     collection: &'a Arc<Collection>,
     namespace: Option<&'a str>,
     name: Option<&'a str>,
-    /// Such as `status`.
-    subresource: Option<&'a str>,
+    subresource: Option<Subresource>,
     /// Whether it is one of the older `/watch/` paths.
     watch: bool,
 }
@@ -236,12 +270,12 @@ impl<'a> Target<'a> {
         if (namespace.is_some() || name.is_some()) && namespace.is_some() != collection.namespaced {
             return Err(Status::unknown_path());
         }
-        if let Some(other) = subresource.filter(|it| *it != "status" || !collection.has_status) {
-            return Err(Status::not_served(&format!(
-                "{} have no /{other} here",
-                collection.resource()
-            )));
-        }
+        let served = |name| {
+            Subresource::of(collection, name).ok_or_else(|| {
+                Status::not_served(&format!("{} have no /{name} here", collection.resource()))
+            })
+        };
+        let subresource = subresource.map(served).transpose()?;
         let unusable = |part: &&str| matches!(*part, "." | "..") || part.contains(['/', '%']);
         if let Some(part) = namespace.into_iter().chain(name).find(unusable) {
             return Err(Status::bad_request(format!(
@@ -282,16 +316,22 @@ impl<'a> Target<'a> {
         } else {
             options.list(catalog, &mut keys)?
         };
-        let (format, takes_both_encodings) = accept::negotiate(
-            self.collection,
-            accept,
-            matches!(verb, Verb::List { .. }),
-            options.get("includeObject"),
-        )?;
+        let (format, takes_both_encodings) = match self.subresource {
+            Some(Subresource::Scale) => {
+                (accept::negotiate_for_write(self.collection, accept)?, false)
+            }
+            _ => accept::negotiate(
+                self.collection,
+                accept,
+                matches!(verb, Verb::List { .. }),
+                options.get("includeObject"),
+            )?,
+        };
         Ok(Read {
             verb,
             selector,
             keys,
+            subresource: self.subresource,
             format,
             takes_both_encodings,
             error_encoding: Encoding::for_errors(accept),

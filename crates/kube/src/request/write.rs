@@ -8,6 +8,17 @@ use crate::catalog::Catalog;
 use crate::status::Status;
 use crate::write::{FieldValidation, MediaType, Write, WriteVerb};
 
+/// The options with which the deletion of a collection chooses its objects.
+const LIST_OPTIONS: [&str; 7] = [
+    "continue",
+    "fieldSelector",
+    "labelSelector",
+    "limit",
+    "resourceVersion",
+    "resourceVersionMatch",
+    "timeoutSeconds",
+];
+
 impl Write {
     /// Parses the head of a write. `path` and `query` are still percent-encoded, and what is absent is empty.
     pub fn parse(
@@ -45,13 +56,14 @@ impl Write {
         if uses_events_api && !target.collection.holds_events() {
             return Err(Status::unknown_path());
         }
-        let is_status = target.subresource.is_some();
         match (verb, target.name) {
             _ if target.watch => return refuse("a path with /watch/ takes only GET"),
-            (WriteVerb::Delete, None) => {
-                return refuse(
-                    "deletecollection is not supported: list the objects, and delete each",
-                );
+            // That is what a script sends if the name that it meant to add is empty.
+            (WriteVerb::Delete, None) if path.ends_with('/') => {
+                return refuse("the path of a deletecollection may not end in a slash");
+            }
+            (WriteVerb::Delete, None) if uses_events_api => {
+                return refuse("Events are listed, and so deleted together, only through /api/v1");
             }
             _ if target.collection.namespaced && target.namespace.is_none() => {
                 return refuse("a write needs a namespace in its path");
@@ -60,12 +72,15 @@ impl Write {
             (WriteVerb::Update | WriteVerb::Patch, None) => {
                 return refuse(&format!("{method} goes to the path of one object"));
             }
-            (WriteVerb::Delete, _) if is_status => return refuse("a status cannot be deleted"),
+            (WriteVerb::Delete, _) if target.subresource.is_some() => {
+                return refuse("a subresource cannot be deleted");
+            }
             _ => {}
         }
         let [namespace, name] = [target.namespace, target.name].map(Option::unwrap_or_default);
         let mut write = Self {
-            is_status,
+            subresource: target.subresource,
+            list_query: (verb == WriteVerb::Delete && name.is_empty()).then(String::new),
             uses_events_api,
             format: accept::negotiate_for_write(target.collection, accept)?,
             media_type: MediaType::of(content_type),
@@ -73,7 +88,10 @@ impl Write {
         };
         for pair in query.split('&').filter(|pair| !pair.is_empty()) {
             let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
-            write.set_option(&unescaped(name), &unescaped(value))?;
+            match &mut write.list_query {
+                Some(list_query) if LIST_OPTIONS.contains(&name) => list_query.extend([pair, "&"]),
+                _ => write.set_option(&unescaped(name), &unescaped(value))?,
+            }
         }
         Ok(write)
     }

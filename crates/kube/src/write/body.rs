@@ -6,11 +6,12 @@ use serde_json::Value;
 
 use super::budget::{Budget, check_object_size, size_of_json};
 use super::inexact::Inexact;
-use super::{Body, Change, Patch, Write, WriteVerb, metadata, text};
+use super::{Body, Change, Patch, Write, WriteVerb, metadata, text, yaml};
 use crate::decoded::Defect;
 use crate::json::Scanner;
 use crate::protobuf::envelope::{self, MAGIC};
 use crate::protobuf::{MessageId, checked_to_json};
+use crate::request::Subresource;
 use crate::status::Status;
 
 /// The longest body, as in kube-apiserver.
@@ -25,6 +26,7 @@ const QUESTION_BUDGET: usize = 64 << 10;
 pub(crate) enum MediaType {
     Json,
     Protobuf,
+    Yaml,
     MergePatch,
     JsonPatch,
     StrategicMergePatch,
@@ -38,6 +40,7 @@ impl MediaType {
         match &*name.trim().to_ascii_lowercase() {
             "" | "application/json" => Self::Json,
             "application/vnd.kubernetes.protobuf" => Self::Protobuf,
+            "application/yaml" => Self::Yaml,
             "application/merge-patch+json" => Self::MergePatch,
             "application/json-patch+json" => Self::JsonPatch,
             "application/strategic-merge-patch+json" => Self::StrategicMergePatch,
@@ -52,6 +55,15 @@ impl Write {
     pub fn with_body(mut self, bytes: &[u8], random: u128) -> Result<Change, Status> {
         let is_protobuf = self.media_type == MediaType::Protobuf;
         let mut budget = Budget(self.budget);
+        let converted;
+        let bytes = match self.media_type {
+            MediaType::Yaml if self.verb != WriteVerb::Patch && !bytes.is_empty() => {
+                converted = yaml::to_json(bytes, &mut budget)?;
+                self.media_type = MediaType::Json;
+                &converted
+            }
+            _ => bytes,
+        };
         let body = match self.verb {
             WriteVerb::Patch => Body::Patch(self.patch(bytes, &mut budget)?),
             WriteVerb::Delete if bytes.is_empty() => Body::Preconditions(Value::Null),
@@ -89,26 +101,33 @@ impl Write {
     }
 
     fn patch(&self, bytes: &[u8], budget: &mut Budget) -> Result<Patch, Status> {
-        let strategic = || {
-            unsupported(
-                "strategic merge patch is not supported: send application/merge-patch+json or application/json-patch+json. With kubectl, use `patch --type merge`, or `replace` in place of `apply` and `edit`",
-            )
-        };
         match self.media_type {
             MediaType::MergePatch => decode(MediaType::Json, bytes, budget).map(Patch::Merge),
             MediaType::JsonPatch => Patch::of_operations(parse_json(bytes, budget)?),
-            // client-go's recorders count a repeated Event with one, and cannot be told otherwise.
-            MediaType::StrategicMergePatch if self.collection.holds_events() => {
-                Patch::of_plain_strategic(decode(MediaType::Json, bytes, budget)?)
-                    .ok_or_else(strategic)
+            MediaType::StrategicMergePatch => {
+                let message = self.message_of_body().ok_or_else(|| unsupported(
+                    "only Kubernetes' own kinds take a strategic merge patch: send application/merge-patch+json or application/json-patch+json. With kubectl, use `patch --type merge`",
+                ))?;
+                Ok(Patch::Strategic(
+                    decode(MediaType::Json, bytes, budget)?,
+                    message,
+                ))
             }
-            MediaType::StrategicMergePatch => Err(strategic()),
             MediaType::Apply => Err(unsupported(
-                "server-side apply is not supported: create the object, and then update it or send application/merge-patch+json. With kubectl, leave out --server-side",
+                "server-side apply is not supported: create the object, and then update or patch it. With kubectl, leave out --server-side, and with Helm, add --server-side=false",
             )),
             _ => Err(unsupported(
-                "a patch must be application/merge-patch+json or application/json-patch+json",
+                "a patch must be application/merge-patch+json, application/json-patch+json or application/strategic-merge-patch+json",
             )),
+        }
+    }
+
+    /// The Go type that the client has in mind, if Kubernetes has one.
+    fn message_of_body(&self) -> Option<MessageId> {
+        match self.subresource {
+            Some(Subresource::Scale) => MessageId::of_kind("autoscaling/v1", "Scale"),
+            _ if self.uses_events_api => MessageId::of_kind("events.k8s.io/v1", "Event"),
+            _ => self.collection.message,
         }
     }
 
@@ -147,10 +166,11 @@ pub fn decode_body(content_type: &str, bytes: &[u8]) -> Result<Value, Status> {
 fn decode(media_type: MediaType, bytes: &[u8], budget: &mut Budget) -> Result<Value, Status> {
     let object = match media_type {
         MediaType::Json => parse_json(bytes, budget)?,
+        MediaType::Yaml => parse_json(&yaml::to_json(bytes, budget)?, budget)?,
         MediaType::Protobuf => parse_protobuf(bytes, budget)?,
         _ => {
             return Err(unsupported(
-                "the body must be application/json or application/vnd.kubernetes.protobuf",
+                "the body must be application/json, application/yaml or application/vnd.kubernetes.protobuf",
             ));
         }
     };
@@ -240,7 +260,7 @@ fn find_duplicates(
     }
 }
 
-fn unreadable(why: impl std::fmt::Display) -> Status {
+pub(super) fn unreadable(why: impl std::fmt::Display) -> Status {
     Status::bad_request(format!("the body cannot be read: {why}"))
 }
 

@@ -88,7 +88,7 @@ pub(super) fn check_update(object: &Value, old: &Value) -> Vec<FieldError> {
     errors
 }
 
-fn check_contents(metadata: &Value) -> Vec<FieldError> {
+pub(super) fn check_contents(metadata: &Value) -> Vec<FieldError> {
     let entries = |member: &str| {
         let all = metadata[member].as_object().into_iter().flatten();
         all.map(|(name, value)| (name.as_str(), value.as_str().unwrap_or_default()))

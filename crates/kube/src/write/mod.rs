@@ -25,15 +25,19 @@
 mod answer;
 mod body;
 mod budget;
+mod deletions;
 mod events;
 mod inexact;
 mod metadata;
 mod normalize;
 mod patch;
 mod rules;
+mod scale;
 mod stored;
+mod strategic;
 mod validate;
 mod whole;
+mod yaml;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,7 +53,7 @@ pub use self::rules::DELETION_MARK_BYTES;
 pub use self::whole::check_intact;
 use crate::collection::Collection;
 use crate::format::{Encoding, Format, Shape};
-use crate::request::{Freshness, Read, Verb};
+use crate::request::{Freshness, Read, Subresource, Verb};
 use crate::selector::Selector;
 use crate::status::Status;
 
@@ -60,8 +64,10 @@ pub struct Write {
     pub collection: Arc<Collection>,
     /// What to do.
     pub verb: WriteVerb,
-    /// Whether it goes to `/status`.
-    pub is_status: bool,
+    /// The part of the object that it goes to.
+    pub subresource: Option<Subresource>,
+    /// For the deletion of a collection, the query that lists its objects, still percent-encoded.
+    pub list_query: Option<String>,
     /// Whether it is to be answered as usual, but not stored.
     pub is_dry_run: bool,
     /// When the client stops waiting, if it said.
@@ -127,6 +133,8 @@ enum Body {
 pub struct Outcome {
     /// What the store has to do, unless it is a dry run.
     pub effect: Effect,
+    /// Whether the object is a new one.
+    pub is_new: bool,
     /// The object afterwards, or as it last was. It still has the `resourceVersion` of the stored one.
     pub object: Value,
     /// For the client's `Warning` headers.
@@ -187,7 +195,8 @@ impl Write {
         Self {
             collection,
             verb,
-            is_status: false,
+            subresource: None,
+            list_query: None,
             is_dry_run: false,
             timeout: None,
             budget: MAX_BUDGET,
@@ -211,6 +220,7 @@ impl Write {
             keys: selector.keys(),
             selector,
             format: self.format,
+            subresource: self.subresource,
             takes_both_encodings: false,
             error_encoding: self.format.encoding,
             timeout: self.timeout,

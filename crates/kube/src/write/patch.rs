@@ -9,6 +9,8 @@ use serde_json::Value;
 
 use super::MAX_BODY_BYTES;
 use super::budget::{Budget, MAX_DEPTH, check_object_size, size_of_value};
+use super::strategic;
+use crate::protobuf::MessageId;
 use crate::status::Status;
 
 /// As in kube-apiserver.
@@ -20,6 +22,8 @@ const SHIFT_COST: usize = 4;
 #[derive(Clone, Debug)]
 pub(super) enum Patch {
     Merge(Value),
+    /// With the Go type of what it patches.
+    Strategic(Value, MessageId),
     Operations(Vec<PatchOperation>),
 }
 
@@ -35,20 +39,19 @@ impl Patch {
         }
     }
 
-    /// A strategic merge patch with no list and no directive means the same as a merge patch.
-    pub fn of_plain_strategic(patch: Value) -> Option<Self> {
-        fn is_plain(value: &Value) -> bool {
-            let mut members = value.as_object().into_iter().flatten();
-            !value.is_array() && members.all(|(name, it)| !name.starts_with('$') && is_plain(it))
-        }
-        is_plain(&patch).then_some(Self::Merge(patch))
-    }
-
     pub fn apply(&self, mut object: Value, budget: &mut Budget) -> Result<Value, Status> {
         match self {
             Self::Merge(patch) => {
                 budget.spend(size_of_value(patch))?;
                 json_patch::merge(&mut object, patch);
+            }
+            Self::Strategic(patch, message) => {
+                let (Value::Object(members), Value::Object(patch)) =
+                    (&mut object, budget.copy(patch)?)
+                else {
+                    unreachable!("stored values and bodies are objects");
+                };
+                strategic::merge(members, patch, Some(*message), budget)?;
             }
             Self::Operations(all) => {
                 let mut copied = Copied::default();

@@ -14,6 +14,7 @@ use super::{
     Access, Body, Change, Effect, MAX_BODY_BYTES, Outcome, WriteVerb, events, set, text, validate,
 };
 use crate::field_error::FieldError;
+use crate::request::Subresource;
 use crate::schema::is_same_except;
 use crate::status::Status;
 
@@ -24,6 +25,9 @@ const MODIFIED: &str =
 pub const DELETION_MARK_BYTES: usize = 128;
 /// The budget for the body of a patch that removes finalizers.
 const RELEASE_PATCH_SIZE: usize = 64 << 10;
+/// The built-in kinds of which an update creates a missing object.
+const CREATED_BY_UPDATE: &str = "ClusterRole ClusterRoleBinding Endpoints Event Lease LeaseCandidate \
+    LimitRange Role RoleBinding RuntimeClass Service";
 
 impl Outcome {
     /// Whether its object has to grow by [`DELETION_MARK_BYTES`] before it can be deleted.
@@ -61,7 +65,10 @@ impl Change {
                 }
             },
         };
-        let (mut object, warnings) = self.requested_object(stored.as_ref(), budget)?;
+        let (mut object, warnings) = match self.write.subresource {
+            Some(Subresource::Scale) => self.scaled_object(stored.as_ref(), budget)?,
+            _ => self.requested_object(stored.as_ref(), budget)?,
+        };
         let effect = self.effect_on(&mut object, stored.as_ref(), now, budget)?;
         let is_delete = self.write.verb == WriteVerb::Delete;
         authorize(Access::New(Some(&object).filter(|_| !is_delete)))?;
@@ -70,24 +77,19 @@ impl Change {
         Ok(Outcome {
             value: value.transpose()?,
             spent: self.write.budget - budget.0,
+            is_new: stored.is_none(),
             effect,
             object,
             warnings,
         })
     }
 
-    fn load(
-        &self,
-        (value, revision): (&[u8], Revision),
-        budget: &mut Budget,
-    ) -> Result<Stored, Status> {
-        let mut stored = Stored::load(&self.write.collection, &self.key(), value, budget)?;
-        stored.object["metadata"]["resourceVersion"] = revision.to_string().into();
-        Ok(stored)
+    fn load(&self, version: (&[u8], Revision), budget: &mut Budget) -> Result<Stored, Status> {
+        Stored::load_version(&self.write.collection, &self.key(), version, budget)
     }
 
     /// The object that the client asks for, and the warnings about it.
-    fn requested_object(
+    pub(super) fn requested_object(
         &self,
         stored: Option<&Stored>,
         budget: &mut Budget,
@@ -135,6 +137,12 @@ impl Change {
             Body::Object(_) if self.write.verb == WriteVerb::Create => {
                 self.create(object, stored, now, budget)
             }
+            Body::Object(_) if stored.is_none() && self.creates_what_is_missing() => {
+                // A uid names the very object that the client has seen, and that is gone.
+                self.require_same("uid", object["metadata"].get("uid"), &Value::Null)?;
+                set(&mut object["metadata"], "resourceVersion", None);
+                self.create(object, None, now, budget)
+            }
             Body::Object(_) => {
                 let stored = self.require_stored(stored)?;
                 self.require_same("uid", object["metadata"].get("uid"), &stored.object)?;
@@ -160,6 +168,10 @@ impl Change {
                 Ok(effect)
             }
         }
+    }
+
+    fn creates_what_is_missing(&self) -> bool {
+        self.write.subresource.is_none() && self.write.collection.is_one_of(CREATED_BY_UPDATE)
     }
 
     /// The bytes to store for `object`.
@@ -188,7 +200,10 @@ impl Change {
         Ok(value)
     }
 
-    fn require_stored<'a>(&self, stored: Option<&'a Stored>) -> Result<&'a Stored, Status> {
+    pub(super) fn require_stored<'a>(
+        &self,
+        stored: Option<&'a Stored>,
+    ) -> Result<&'a Stored, Status> {
         stored.ok_or_else(|| Status::not_found(&self.write.collection, &self.key()))
     }
 
@@ -275,7 +290,7 @@ impl Change {
     ) -> Result<Effect, Status> {
         self.require_current(text(object, "resourceVersion"), &stored.object)?;
         let old = &stored.object;
-        if self.write.is_status {
+        if self.write.subresource == Some(Subresource::Status) {
             restore_members(object, old, |name| name != "status", budget)?;
         } else {
             if self.write.collection.has_status && !self.is_whole() {
@@ -287,12 +302,13 @@ impl Change {
                 raise_generation(&mut object["metadata"]);
             }
         }
-        self.require_valid(
-            metadata::check_update(object, old),
+        let mut errors = metadata::check_update(object, old);
+        errors.extend(validate::check_immutable(
+            &self.write.collection,
             object,
-            Some(old),
-            budget,
-        )?;
+            old,
+        ));
+        self.require_valid(errors, object, Some(old), budget)?;
         Ok(match *object == *old {
             _ if is_released(object, old) => Effect::Delete,
             true => Effect::Nothing,
@@ -356,7 +372,7 @@ impl Change {
         }
     }
 
-    fn require_same(
+    pub(super) fn require_same(
         &self,
         member: &str,
         wanted: Option<&Value>,
@@ -410,7 +426,7 @@ impl Change {
         }
     }
 
-    fn invalid(&self, errors: Vec<FieldError>) -> Status {
+    pub(super) fn invalid(&self, errors: Vec<FieldError>) -> Status {
         Status::invalid_object(&self.write.collection, &self.write.name, errors)
     }
 }

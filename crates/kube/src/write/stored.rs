@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 use std::collections::HashSet;
 
-use serde_json::Value;
+use serde_json::{Value, json};
+use tidemark_history::Revision;
 
 use super::budget::{Budget, size_of_json};
 use super::inexact::Inexact;
@@ -11,7 +12,7 @@ use super::{Failure, set, text};
 use crate::collection::Collection;
 use crate::decoded::{Decoded, Defect, decode_stored};
 use crate::field_error::{FieldError, Path};
-use crate::format::Encoding;
+use crate::format::{Encoding, Format, Shape};
 use crate::protobuf::envelope::{self, MAGIC, Type};
 use crate::protobuf::{self, KeepsMember, MessageId, Mismatch, UnknownMembers};
 use crate::status::Status;
@@ -51,6 +52,26 @@ impl Stored {
             .then(|| String::from_utf8_lossy(named.namespace).into());
         set(metadata, "namespace", namespace);
         Ok(stored)
+    }
+
+    /// The same, with its `resourceVersion`.
+    pub fn load_version(
+        collection: &Collection,
+        key: &[u8],
+        (value, revision): (&[u8], Revision),
+        budget: &mut Budget,
+    ) -> Result<Self, Status> {
+        let mut stored = Self::load(collection, key, value, budget)?;
+        stored.object["metadata"]["resourceVersion"] = revision.to_string().into();
+        Ok(stored)
+    }
+
+    /// An `object` that is derived from another, and is never stored itself.
+    pub fn made_up(object: Value) -> Self {
+        Self {
+            object,
+            ..Self::default()
+        }
     }
 
     /// Whether its writer's Go type has this member, which ours lacks. Its readers get such a member,
@@ -175,8 +196,21 @@ pub(super) fn encode(
     }
 }
 
+/// An object as an answer, and the encoding of that. A write is done by then, so this may not fail.
+/// Clients go by the answer's `Content-Type`.
+pub(super) fn serialize_answer(mut object: Value, format: Format) -> (Vec<u8>, Encoding) {
+    if format.shape == Shape::Metadata {
+        let metadata = object["metadata"].take();
+        object = json!({"kind": "PartialObjectMetadata", "apiVersion": "meta.k8s.io/v1", "metadata": metadata});
+    }
+    match serialize(&object, format.encoding) {
+        Ok(body) => (body, format.encoding),
+        Err(_) => (object.to_string().into_bytes(), Encoding::Json),
+    }
+}
+
 /// An object that names its type, in `encoding`.
-pub(super) fn serialize(object: &Value, encoding: Encoding) -> Result<Vec<u8>, Mismatch> {
+fn serialize(object: &Value, encoding: Encoding) -> Result<Vec<u8>, Mismatch> {
     let mut bytes = Vec::with_capacity(1024);
     crate::json::write(&mut bytes, object);
     if encoding == Encoding::Protobuf {

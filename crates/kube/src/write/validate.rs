@@ -1,4 +1,4 @@
-//! Holds an object to its collection's [schema](crate::schema), if that has one.
+//! Holds an object to its collection's [schema](crate::schema), if that has one, and to its own `immutable`.
 
 use serde_json::Value;
 
@@ -40,4 +40,17 @@ pub(super) fn validate(
         }
         None => Ok(Vec::new()),
     }
+}
+
+/// What `object` changes of a config map or a secret that is marked `immutable`.
+pub(super) fn check_immutable(
+    collection: &Collection,
+    object: &Value,
+    old: &Value,
+) -> Vec<FieldError> {
+    let is_frozen = old["immutable"] == true && collection.is_one_of("ConfigMap Secret");
+    (["immutable", "data", "binaryData"].into_iter())
+        .filter(|it| is_frozen && object[it] != old[it])
+        .map(|it| FieldError::forbidden(it, "field is immutable when `immutable` is set"))
+        .collect()
 }

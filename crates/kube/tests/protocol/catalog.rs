@@ -264,7 +264,8 @@ fn discovery_leads_a_client_to_every_collection() {
     let document = |path: &str| -> Value {
         let accept =
             "application/json;g=apidiscovery.k8s.io;v=v2;as=APIGroupDiscoveryList,application/json";
-        let Ok(Request::Document(body)) = request(&catalog, &format!("{path}?timeout=32s"), accept)
+        let Ok(Request::Document(body, _)) =
+            request(&catalog, &format!("{path}?timeout=32s"), accept)
         else {
             panic!("no document at {path}");
         };

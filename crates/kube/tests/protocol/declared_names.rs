@@ -12,7 +12,7 @@ fn kind(name: &str, version: &str) -> String {
 
 fn document(catalog: &Catalog, path: &str) -> Value {
     match super::request(catalog, path, "") {
-        Ok(Request::Document(json)) => serde_json::from_slice(&json).unwrap(),
+        Ok(Request::Document(json, _)) => serde_json::from_slice(&json).unwrap(),
         other => panic!("{path} gave {other:?}"),
     }
 }

@@ -1,6 +1,7 @@
 //! The stages of a write over HTTP: parse, authorize, queue, read the body, and [`swap`].
 
 mod anonymous;
+mod collection;
 mod contention;
 mod event_lease;
 mod reviews;
@@ -95,8 +96,16 @@ struct Request<'a> {
     received: Option<(Bytes, Permit)>,
     /// Set once the operator's policy has let it in.
     admitted: Option<(Arc<Transfer>, Arc<Collection>)>,
-    /// Whether a transaction has been sent that is not known to have failed.
-    may_have_written: bool,
+    progress: Progress,
+}
+
+/// Why a failure would no longer mean that nothing has changed.
+#[derive(Default)]
+struct Progress {
+    /// A transaction has been sent that is not known to have failed.
+    is_in_doubt: bool,
+    /// Some objects of a collection have been deleted.
+    has_done_part: bool,
 }
 
 impl HttpApi {
@@ -118,12 +127,12 @@ impl HttpApi {
             unread: Some(body),
             received: None,
             admitted: None,
-            may_have_written: false,
+            progress: Progress::default(),
         };
         let mut attempt = Attempt::first(self);
         let outcome = loop {
             match request.attempt(&attempt).await {
-                Err(why) if request.may_have_written => {
+                Err(why) if request.progress.is_in_doubt || request.progress.has_done_part => {
                     break Err(Status::unknown_outcome(&why.message));
                 }
                 Err(_) if request.has_body() && attempt.repeats(self) => {}
@@ -205,13 +214,36 @@ impl Request<'_> {
         let deadline = self.arrived + write.timeout.unwrap_or(TIMEOUT).min(TIMEOUT);
         let writing = async {
             if let Some(body) = self.unread.take() {
-                self.received = Some(receive(&call, body).await?);
+                let too_large =
+                    || Status::too_large(format!("a body may have at most {MAX_BODY_BYTES} bytes"));
+                let (body, mut memory) = receive(&call, body, MAX_BODY_BYTES, too_large).await?;
+                call.transfer.meter.charge(tidemark_net::Usage {
+                    received: body.len(),
+                    ..Default::default()
+                });
+                memory.resize(memory_for(body.len()));
+                self.received = Some((body, memory));
             }
             call.wait_for_definitions().await?;
             let seat = wait_in(&call.api.writes.in_flight, &call, 1).await?;
             let (body, memory) = self.received.as_mut().expect("it has a body");
             let body = (body.clone(), memory);
-            let swapping = swap::run(&call, write, rights, body, &mut self.may_have_written);
+            let swapping = async {
+                if write.list_query.is_none() {
+                    return swap::run(&call, write, rights, body, &mut self.progress.is_in_doubt)
+                        .await;
+                }
+                // Boxed, because few writes get here and all would pay for its size.
+                let (request, progress) = ((self.peer, self.head), &mut self.progress);
+                Box::pin(collection::delete(
+                    &call,
+                    request,
+                    (write, rights),
+                    body,
+                    progress,
+                ))
+                .await
+            };
             tokio::select! {
                 biased;
                 never = hold_until_moved(&call, seat) => match never {},
@@ -285,10 +317,14 @@ async fn hold_until_moved(call: &Call, seat: Permit) -> std::convert::Infallible
 
 /// Waits in the fair queue for the memory that the write takes, and reads its body.
 /// A client that stops sending holds little, whatever it has announced.
-async fn receive(call: &Call, body: Body) -> Result<(Bytes, Permit), Status> {
-    let too_large = || Status::too_large(format!("a body may have at most {MAX_BODY_BYTES} bytes"));
-    let length = body.size_hint().exact().unwrap_or(MAX_BODY_BYTES as u64);
-    if length > MAX_BODY_BYTES as u64 {
+async fn receive(
+    call: &Call,
+    body: Body,
+    max_bytes: usize,
+    too_large: fn() -> Status,
+) -> Result<(Bytes, Permit), Status> {
+    let length = body.size_hint().exact().unwrap_or(max_bytes as u64);
+    if length > max_bytes as u64 {
         return Err(too_large());
     }
     let queue = &call.api.writes.memory;
@@ -300,7 +336,7 @@ async fn receive(call: &Call, body: Body) -> Result<(Bytes, Permit), Status> {
     let mut body = Vec::new();
     while let Some(piece) = pieces.try_next().await.map_err(broke_off)? {
         let received = body.len() + piece.len();
-        if received > MAX_BODY_BYTES {
+        if received > max_bytes {
             return Err(too_large());
         } else if (body.len()..received).contains(&BYTES_PER_WRITE) {
             // It waits once, for all the rest. Bodies that each held a part could block one another.
@@ -309,11 +345,6 @@ async fn receive(call: &Call, body: Body) -> Result<(Bytes, Permit), Status> {
         }
         body.extend_from_slice(&piece);
     }
-    call.transfer.meter.charge(tidemark_net::Usage {
-        received: body.len(),
-        ..Default::default()
-    });
-    memory.resize(memory_for(body.len()));
     Ok((body.into(), memory))
 }
 

@@ -7,7 +7,7 @@ use http::{Method, Response, StatusCode};
 use serde_json::{Value, json};
 use tidemark_clients::TOP_PATH;
 use tidemark_kube::write::{Write, WriteVerb, decode_body};
-use tidemark_kube::{Catalog, Denied, Encoding, Status};
+use tidemark_kube::{Catalog, Denied, Encoding, Status, Subresource};
 use tidemark_net::{Caller, Peer};
 use tokio::time::timeout;
 
@@ -137,11 +137,12 @@ fn may(
     }
     let collection = (catalog.served())
         .find(|it| it.group == group && it.plural == plural)
-        .filter(|it| subresource.is_empty() || (subresource == "status" && it.has_status))
+        .filter(|it| subresource.is_empty() || Subresource::of(it, subresource).is_some())
         .ok_or("it names no resource that is served")?;
     // Rights are the same for all verbs that write, and for all that read.
     let mut write = Write::new(collection.clone(), WriteVerb::Update, "", "");
-    write.is_status = !subresource.is_empty();
+    write.subresource = Subresource::of(collection, subresource);
+    write.list_query = (verb == "deletecollection").then(String::new);
     let [namespace, name] =
         ["namespace", "name"].map(|it| attributes[it].as_str().unwrap_or_default());
     let key = collection.key(if collection.namespaced { namespace } else { "" }, name);
@@ -153,7 +154,9 @@ fn may(
             }
             rights => rights.map(|it| matches!(it, Rights::Collection)),
         },
-        "create" | "update" | "patch" | "delete" if !catalog.implies(collection) => {
+        "create" | "update" | "patch" | "delete" | "deletecollection"
+            if !catalog.implies(collection) =>
+        {
             WriteRights::of(caller, &write).and_then(|rights| match rights {
                 WriteRights::Collection => Ok(true),
                 WriteRights::OwnObjects(..) => rights.check_new(&key, None).map(|()| is_own),

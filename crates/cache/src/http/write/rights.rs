@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use serde_json::Value;
 use tidemark_kube::write::Write;
-use tidemark_kube::{Collection, Denied, OwnerWrites, Status, decode};
+use tidemark_kube::{Collection, Denied, OwnerWrites, Status, Subresource, decode};
 use tidemark_net::Caller;
 
 use crate::http::rights::{DENIED_BY_FILE, not_its_own};
 
 /// What is left to check once the stored object is known.
+#[derive(Clone)]
 pub enum WriteRights {
     /// Nothing.
     Collection,
@@ -30,9 +31,12 @@ impl WriteRights {
             None if is_listed || caller.is_admin() => return Ok(Self::Collection),
             None => "is not among the collection's writers",
             Some(_) if collection.denied == Denied::Nodes => DENIED_BY_FILE,
+            Some(_) if write.list_query.is_some() => {
+                "is a node, and may delete only one object at a time"
+            }
             Some(_) => match declared.owner {
                 OwnerWrites::None => "is a node, and the collection has no owner-writes",
-                OwnerWrites::Status if !write.is_status => {
+                OwnerWrites::Status if write.subresource != Some(Subresource::Status) => {
                     "may write only the /status of its own objects"
                 }
                 OwnerWrites::Status | OwnerWrites::All => {

@@ -381,6 +381,7 @@ fn decide(
 
 fn answer(write: &Write, outcome: Outcome, revision: Option<Revision>) -> Response<Vec<u8>> {
     let warnings = Vec::from_iter(outcome.warnings.iter().map(|it| (WARNING, warning(it))));
+    let is_new = outcome.is_new;
     let (body, encoding) = write.answer(outcome, revision);
     let (mut response, content_type) = (
         Response::new(body),
@@ -388,7 +389,7 @@ fn answer(write: &Write, outcome: Outcome, revision: Option<Revision>) -> Respon
     );
     response.headers_mut().insert(CONTENT_TYPE, content_type);
     response.headers_mut().extend(warnings);
-    if write.verb == WriteVerb::Create {
+    if is_new {
         *response.status_mut() = StatusCode::CREATED;
     }
     response
