@@ -62,6 +62,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [edges-in-trouble](edges-in-trouble.md) | Keeping one slice, one index or one full cache from stopping an edge |
 | [prefix-check](prefix-check.md) | Telling a mistyped prefix from an empty one |
 | [writes-over-http](writes-over-http.md) | One compare-and-swap from a copy that may be stale, unknown outcomes, and the cost of a heartbeat |
+| [kubectl-writes](kubectl-writes.md) | Strategic merge patches, YAML, `/scale` and deleting a collection, for kubectl and Helm |
 | [schemas](schemas.md) | Checking objects by their CRD with a JSON Schema library, what `tidemark put` keeps, and what kubectl needs |
 | [write-permissions](write-permissions.md) | What a node may write, who judges a list of writers, and revoking one certificate |
 | [judging-with-the-act](judging-with-the-act.md) | One check for every change of a key, whose records become conditions of the write |

@@ -1,6 +1,6 @@
 # `kubectl drain` reports success and leaves the node schedulable
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of 0.7.0.
 
@@ -8,4 +8,6 @@ Status: open.
 
 **Cause.** kubectl cordons by a strategic merge patch, which the cache refuses for all kinds but events (`crates/kube/src/write/body.rs`). kubectl prints that error and goes on.
 
-**Test.** `bugs/scripts/drain_leaves_node_schedulable.py`, which is expected to fail.
+**Fix.** Built-in kinds take [strategic merge patches](../kubectl-writes.md).
+
+**Test.** `bugs/scripts/drain_leaves_node_schedulable.py`, and `TestKubectlChangesBuiltInKinds` in compat/suite.

@@ -51,8 +51,13 @@ fn what_is_not_supported_is_refused_by_name() {
             415,
             "server-side apply",
         ),
-        ("PATCH POD", STRATEGIC, 415, "patch --type merge"),
-        ("PUT POD", "yaml", 415, "application/json"),
+        (
+            "PATCH /apis/a.b/v1/namespaces/shop/tasks/a",
+            STRATEGIC,
+            415,
+            "patch --type merge",
+        ),
+        ("PUT POD", "cbor", 415, "application/json"),
         ("PUT POD?resourceVersion=1", "json", 400, "resourceVersion"),
         (
             "DELETE POD?propagationPolicy=Orphan",
@@ -67,7 +72,7 @@ fn what_is_not_supported_is_refused_by_name() {
             "garbage collector",
         ),
         (
-            "DELETE /api/v1/namespaces/shop/pods",
+            "DELETE /api/v1/namespaces/shop/pods/",
             "json",
             405,
             "deletecollection",
@@ -302,12 +307,11 @@ fn an_event_of_either_api_is_stored_in_the_older_form() {
         patch(json!({"note": "again"})).unwrap().0.object["message"],
         "again"
     );
-    for merges_otherwise in [
-        json!({"metadata": {"finalizers": ["a"]}}),
-        json!({"series": {"$patch": "delete"}}),
-    ] {
-        assert_eq!(patch(merges_otherwise).unwrap_err().code, 415);
-    }
+    let finalized = patch(json!({"metadata": {"finalizers": ["a.b/c"]}}));
+    assert_eq!(
+        finalized.unwrap().0.object["metadata"]["finalizers"],
+        json!(["a.b/c"])
+    );
 }
 
 #[test]
@@ -337,4 +341,52 @@ fn a_lease_is_never_replaced_unseen() {
             .code,
         422
     );
+}
+
+#[test]
+fn a_strategic_patch_pays_for_each_return_to_a_long_list() {
+    let env = Vec::from_iter((0..5000).map(|it| json!({"name": it.to_string()})));
+    let pod = json!({"spec": {"containers": [{"name": "a", "env": env}]}});
+    let patch = |times| {
+        let containers = vec![json!({"name": "a", "env": [{"name": "1"}]}); times];
+        patch_pod(STRATEGIC, json!({"spec": {"containers": containers}}), &pod)
+    };
+    assert_eq!(patch(2).unwrap().effect, Effect::Nothing);
+    assert_eq!(patch(5000).unwrap_err().code, 413);
+}
+
+#[test]
+fn a_strategic_patch_does_not_guess_how_an_unknown_list_is_merged() {
+    let pod = json!({"spec": {"newer": [{"name": "a"}]}});
+    let refusal = patch_pod(STRATEGIC, json!({"spec": {"newer": [{"name": "b"}]}}), &pod);
+    assert!(refusal.unwrap_err().message.contains("how to merge newer"));
+    let beside = patch_pod(STRATEGIC, json!({"spec": {"hostname": "b"}}), &pod);
+    assert_eq!(
+        beside.unwrap().object["spec"]["newer"],
+        pod["spec"]["newer"]
+    );
+}
+
+#[test]
+fn yaml_can_neither_multiply_a_body_nor_round_a_number() {
+    let catalog = Catalog::new("/registry/", "").unwrap();
+    let code = |body: &str| {
+        let write = Write::parse(&catalog, "PUT", POD, "", "", "application/yaml").unwrap();
+        write.with_body(body.as_bytes(), 1).err().map(|it| it.code)
+    };
+    let doubling = |times| {
+        let line = |it| format!("a{0}: &a{0} [*a{it}, *a{it}]\n", it + 1);
+        format!("a0: &a0 x\n{}", String::from_iter((0..times).map(line)))
+    };
+    assert_eq!(code(&doubling(4)), None);
+    assert_eq!(code(&doubling(60)), Some(413));
+    let deep = format!("a: {}", "[".repeat(100_000));
+    for bad in [
+        "a: 123456789012345678901234567890",
+        "a: 1\n---\nb: 2",
+        "a: !!binary YQ==",
+        &deep,
+    ] {
+        assert_eq!(code(bad), Some(400), "{bad:.64}");
+    }
 }

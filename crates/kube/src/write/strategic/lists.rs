@@ -2,6 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
+use std::mem::discriminant;
 
 use serde_json::Value;
 
@@ -14,6 +15,7 @@ use crate::write::budget::{Budget, size_of_value};
 
 /// What an item takes in the tables of one merge, beside its key.
 const ITEM_COST: usize = 128;
+const NO_SCALARS: &str = "a list with no merge key must hold only strings, or only numbers";
 
 /// What tells an item from the others: its merge key, or the item itself in a list of strings. Items
 /// may share one, as two ports do that differ only in their protocols.
@@ -51,12 +53,14 @@ pub(super) fn merge(
     if !matches!(rule.strategy, PatchStrategy::Merge(_)) {
         *list = patch;
         return Ok(None);
+    } else if merge_key(rule).is_none() {
+        require_like_scalars(list, &patch)?;
     }
     let (directives, patch): (Vec<_>, Vec<_>) = patch.into_iter().partition(has_directive);
     let (mut is_replaced, mut deleted) = (false, Vec::new());
     for item in directives {
         match item[PATCH].as_str() {
-            Some("replace") if merge_key(rule).is_some() => is_replaced = true,
+            Some("replace") => is_replaced = true,
             Some("delete") => deleted.push(item),
             _ => return Err(unknown_directive()),
         }
@@ -143,16 +147,19 @@ pub(super) fn remove_scalars(
     budget: &mut Budget,
 ) -> Result<(), Status> {
     budget.spend(list.iter().map(cost_of).sum())?;
-    let mut all = list.iter().chain(unwanted);
-    let first = all.clone().next().map(std::mem::discriminant);
-    if !all.all(|it| is_scalar(it) && Some(std::mem::discriminant(it)) == first) {
-        return Err(inapplicable(
-            "only strings or numbers can be deleted by their values, from a list of their like",
-        ));
-    }
+    require_like_scalars(list, unwanted)?;
     let unwanted = HashSet::<_>::from_iter(unwanted);
     list.retain(|it| !unwanted.contains(it));
     Ok(())
+}
+
+fn require_like_scalars(list: &[Value], patch: &[Value]) -> Result<(), Status> {
+    let mut all = list.iter().chain(patch);
+    let first = all.clone().next().map(discriminant);
+    match all.all(|it| is_scalar(it) && Some(discriminant(it)) == first) {
+        true => Ok(()),
+        false => Err(inapplicable(NO_SCALARS)),
+    }
 }
 
 /// The items that a patch brings must all be in its `order`, and come in that order.
@@ -217,7 +224,7 @@ fn key_of(item: &Value, rule: MemberRule) -> Result<&Key, Status> {
         .filter(|it| is_scalar(it))
         .ok_or_else(|| match merge_key(rule) {
             Some(name) => inapplicable(format!("an item of a list lacks its merge key, {name:?}")),
-            None => inapplicable("a list with no merge key must hold only strings or numbers"),
+            None => inapplicable(NO_SCALARS),
         })
 }
 
