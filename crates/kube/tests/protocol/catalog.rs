@@ -262,8 +262,8 @@ fn a_bad_declaration_is_refused_with_its_cause() {
 fn discovery_leads_a_client_to_every_collection() {
     let catalog = catalog(&declare("example.com", "things", "short-names = ['th']"));
     let document = |path: &str| -> Value {
-        let accept =
-            "application/json;g=apidiscovery.k8s.io;v=v2;as=APIGroupDiscoveryList,application/json";
+        // Older clients ask for this form of aggregated discovery, and get the plain one.
+        let accept = "application/json;g=apidiscovery.k8s.io;v=v2beta1;as=APIGroupDiscoveryList,application/json";
         let Ok(Request::Document(body, _)) =
             request(&catalog, &format!("{path}?timeout=32s"), accept)
         else {
