@@ -38,6 +38,17 @@ func TestGatewayFollowsTheFlowSchemaThatLimitPrints(t *testing.T) {
 	top := harness.MustRun(t, "", harness.TidemarkProgram(), "top", "--last=5m", "--by=user", "--cache-urls", z.cache,
 		"--ca", z.Admin.CA, "--cert", z.Admin.Cert, "--key", z.Admin.Key)
 	assert.Contains(t, top, "refused 1 of "+user+": the priority level limit-system-serviceaccount-default-shipper is full")
+	forwarded := func() (codes []int) {
+		table, _ := fetch(t, shipper, "GET", z.cache+maps, "", "Authorization", token, "Accept", "application/json;as=Table;v=v1;g=meta.k8s.io")
+		pretty, _ := fetch(t, shipper, "GET", z.cache+maps+"?pretty=true", "", "Authorization", token)
+		return []int{table, pretty}
+	}
+	assert.Equal(t, []int{http.StatusTooManyRequests, http.StatusTooManyRequests}, forwarded())
 	kubectl(limit, "delete -f -")
 	await(http.StatusOK)
+	assert.Equal(t, []int{http.StatusOK, http.StatusOK}, forwarded())
+	_, metrics := fetch(t, sure(rest.HTTPClientFor(z.Config(z.cache, z.Admin))), "GET", z.cache+"/metrics", "")
+	for _, way := range []string{"memory", "passed_on", "refused"} {
+		assert.Contains(t, string(metrics), `tidemark_cache_request_seconds_count{verb="list",way="`+way+`"}`)
+	}
 }

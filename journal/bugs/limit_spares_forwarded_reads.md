@@ -1,6 +1,6 @@
 # An operator's limit does not hold for forwarded reads
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of 0.7.0.
 
@@ -8,4 +8,6 @@ Status: open.
 
 **Cause.** The rate is an annotation that only caches obey, and they apply it only to reads from memory. A table is forwarded, and kube-apiserver ignores the annotation.
 
-**Test.** `bugs/scripts/limit_spares_forwarded_reads.py`, which is expected to fail.
+**Fix.** A read that is forwarded takes its turn of the rate first. While any level has a rate, a token that the cache cannot verify costs a review for that.
+
+**Test.** `TestGatewayFollowsTheFlowSchemaThatLimitPrints`, and `bugs/scripts/limit_spares_forwarded_reads.py`.

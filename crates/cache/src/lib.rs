@@ -7,6 +7,7 @@
 
 mod advance;
 mod cache;
+mod durations;
 mod etcd_side;
 mod expiries;
 mod free_cores;

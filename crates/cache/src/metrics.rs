@@ -27,6 +27,7 @@ pub struct Metrics {
     pub blocks_made: Counter,
     pub blocks_shared: Counter,
     pub tallies: Tallies,
+    pub durations: crate::durations::Durations,
     refusals: CounterBy,
     expiries: Expiries,
 }
@@ -304,6 +305,11 @@ impl Collector for Exporter {
                 "responses",
                 "HTTP responses begun, by `verb`, `resource` and `code`.",
                 &sums.responses,
+            ),
+            (
+                "request_seconds",
+                "Time until an HTTP response begins, by `verb` and `way`: memory, passed_on or refused.",
+                &total.durations,
             ),
             (
                 "refusals",

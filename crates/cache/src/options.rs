@@ -24,8 +24,8 @@ pub struct Options {
     /// balancer [default: the URL that the client used]
     #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = tidemark_net::parse_url, requires = "etcd_listen")]
     pub etcd_advertise_urls: Vec<String>,
-    /// Balancers that may name each client of --listen by the proxy protocol. The name only tells which
-    /// of that balancer's own connections come from one node, so by default anybody may
+    /// Balancers that may name each client of --listen by the proxy protocol. The name tells which
+    /// connections come from one node, and is logged before the balancer's address, so by default anybody may
     #[arg(
         long,
         value_name = "IP[/BITS],..",

@@ -23,6 +23,7 @@ use tidemark_net::{Limits, Peer, Responding, Service, Steering, monitoring, serv
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::durations::Timer;
 use crate::http::AnonymousWrites;
 use crate::metrics::Exporter;
 use crate::oversight::Oversight;
@@ -250,7 +251,7 @@ fn http_routes(
     let own = own.route(TOP_PATH, get(top));
     let reads = gateway.is_none().then(|| cache.http().clone());
     let router = match gateway {
-        Some(gateway) => gateway::routes(gateway, own, steering),
+        Some(gateway) => gateway::routes(gateway, cache.http().clone(), own, steering),
         None => own,
     };
     HttpRoutes {
@@ -311,17 +312,22 @@ impl Service for HttpRoutes {
             let refusal = api.refuse_at_once(&request, refusal);
             return Box::pin(std::future::ready(Ok(refusal)));
         }
+        let timer = Timer::start(&request);
         // A future of its own, so that no read carries the size of a write.
         if request.method != http::Method::GET {
             return Box::pin(async move {
                 let peer = request.extensions.get().expect("the server adds it");
-                Ok(api.write(peer, &request, body).await)
+                let response = api.write(peer, &request, body).await;
+                api.metrics.durations.observe(timer, &response);
+                Ok(response)
             });
         }
         Box::pin(async move {
             HttpApi::listen_to_edge(&mut request, body);
             let peer = request.extensions.get().expect("the server adds it");
-            Ok(api.respond(peer, &request).await)
+            let response = api.respond(peer, &request).await;
+            api.metrics.durations.observe(timer, &response);
+            Ok(response)
         })
     }
 }

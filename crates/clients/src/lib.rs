@@ -19,7 +19,11 @@ pub use meter::Meter;
 pub use request::{Resource, verb_and_resource};
 pub use usage::{Activity, OTHERS, Report, Row, Usage};
 
-/// The annotation that gives a priority level a most for its reads from memory at each cache.
+/// The annotation that gives a priority level a most for its reads at each cache.
 pub const RATE_ANNOTATION: &str = "tidemark/requests-per-second";
+/// In the extensions of a response that another server has given.
+#[derive(Clone, Copy)]
+pub struct Forwarded;
+
 /// Where a cache serves its [`Report`].
 pub const TOP_PATH: &str = "/tidemark/top";

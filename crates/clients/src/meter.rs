@@ -84,6 +84,13 @@ impl Meter {
         self.answered(status.as_u16(), message.as_deref());
     }
 
+    /// kube-apiserver gives the answer.
+    pub fn note_forwarded(&self) {
+        self.amend(&mut self.state.lock(), "forwarded", |it| {
+            it.is_forwarded = true
+        });
+    }
+
     /// Keeps `seats` until the answer has ended, or until a watch has sent its initial state.
     pub fn hold(&self, seats: Permit) {
         self.state.lock().seats = Some(seats.into());

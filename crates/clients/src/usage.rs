@@ -44,6 +44,9 @@ pub struct Activity {
     pub verb: String,
     /// Such as `pods`. Empty if the request names none.
     pub resource: String,
+    /// Whether kube-apiserver answered.
+    #[serde(default)]
+    pub is_forwarded: bool,
     /// Why the request was refused.
     pub refusal: Option<String>,
     /// Why it would have been refused, if its limit did more than report.

@@ -170,8 +170,8 @@ impl Errand<'_> {
             .get_all(FORWARDED_FOR)
             .iter()
             .flat_map(HeaderValue::to_str);
-        let address = self.peer.address.ip().to_canonical().to_string();
-        let route = Vec::from_iter(earlier.chain([&*address])).join(", ");
+        let own = self.peer.route().map(|it| it.to_string());
+        let route = Vec::from_iter(earlier.map(String::from).chain(own)).join(", ");
         headers.insert(FORWARDED_FOR, route.try_into()?);
         headers.append(VIA, OUR_MARK);
 

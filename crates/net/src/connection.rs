@@ -24,6 +24,8 @@ pub struct Peer {
     pub certificate: Option<Arc<Chain>>,
     /// Where it connected from.
     pub address: SocketAddr,
+    /// The client that a balancer at `address` has named by the proxy protocol. Nothing has verified it.
+    pub proxied_from: Option<std::net::IpAddr>,
     /// The connection that carried the request.
     pub connection: Connection,
 }
@@ -40,8 +42,18 @@ impl Peer {
             caller,
             certificate: None,
             address,
+            proxied_from: None,
             connection: Connection::numbered(Some(address), |_| address.port().into()),
         }
+    }
+
+    /// The addresses that its connection has come by, ending with the only one that is verified.
+    pub fn route(&self) -> impl Iterator<Item = std::net::IpAddr> {
+        let own = self.address.ip().to_canonical();
+        self.proxied_from
+            .filter(|it| *it != own)
+            .into_iter()
+            .chain([own])
     }
 
     /// The same peer, with the handle of one of its requests.
@@ -50,6 +62,7 @@ impl Peer {
             caller: self.caller.clone(),
             certificate: self.certificate.clone(),
             address: self.address,
+            proxied_from: self.proxied_from,
             connection,
         }
     }

@@ -58,11 +58,16 @@ impl Greeter {
     ) -> anyhow::Result<Option<(Speaking, Client)>> {
         let opening = Opening::read(&mut socket, address, &self.balancers);
         if self.tls.is_none() {
-            if opening.await?.is_proxied {
+            let opening = opening.await?;
+            if opening.is_proxied {
                 socket.note_proxy();
             }
             let speaking = Speaking::wait(Box::new(socket)).await?;
-            return Ok(Some((speaking, Client::on_plain_port())));
+            let client = Client {
+                proxied_from: opening.origin.client,
+                ..Client::on_plain_port()
+            };
+            return Ok(Some((speaking, client)));
         }
         let Opening { origin, dial, .. } = self.unless_in_the_way(is_over_limit, opening).await??;
         // A health check in plain text waits for no turn.
@@ -86,8 +91,9 @@ impl Greeter {
             }
             // Boxed, because most dials of a storm never get here.
             let shaking = Box::pin(port.shake_hands(socket, address, ticket));
-            let greeted = port.unless_in_the_way(is_over_limit, shaking).await?;
-            greeted.map(Some)
+            let (speaking, mut client) = port.unless_in_the_way(is_over_limit, shaking).await??;
+            client.proxied_from = origin.client;
+            Ok(Some((speaking, client)))
         })
         .await
     }

@@ -45,6 +45,8 @@ pub(crate) struct Client {
     pub lack: Option<Lack>,
     /// Whether its handshake agreed on HTTP/2, so that it may speak nothing else.
     pub chose_http2: bool,
+    /// See [`crate::Peer::proxied_from`].
+    pub proxied_from: Option<std::net::IpAddr>,
 }
 
 impl Client {
@@ -54,6 +56,7 @@ impl Client {
             certificate: None,
             lack: None,
             chose_http2: false,
+            proxied_from: None,
         }
     }
 
@@ -140,6 +143,7 @@ pub(crate) async fn accept(
             certificate,
             lack,
             chose_http2,
+            proxied_from: None,
         },
     ))
 }

@@ -231,6 +231,7 @@ impl<S: Service> Port<S> {
             caller: client.caller,
             certificate: client.certificate,
             address,
+            proxied_from: client.proxied_from,
             connection,
         };
         let service = self.service.clone();

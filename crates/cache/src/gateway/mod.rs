@@ -27,7 +27,8 @@ pub use self::outages::follow_outages;
 use self::reflected::ApiOnlyMemory;
 pub use self::reflected::ReflectedKinds;
 pub use self::shown::ShownKinds;
-use crate::{Cache, Options};
+use crate::durations::Timer;
+use crate::{Cache, HttpApi, Options};
 
 /// The gateway that `options` ask for, if any.
 pub fn start(
@@ -65,7 +66,7 @@ pub fn start(
 
 /// Gives the gateway every path but the cache's own. The port takes callers with no certificate,
 /// so all of those but the health checks are guarded.
-pub fn routes(gateway: Arc<Gateway>, own: Router, steering: Steering) -> Router {
+pub fn routes(gateway: Arc<Gateway>, api: Arc<HttpApi>, own: Router, steering: Steering) -> Router {
     let guard = gateway.clone();
     let guard = move |request: Request, next: Next| {
         let gateway = guard.clone();
@@ -90,11 +91,13 @@ pub fn routes(gateway: Arc<Gateway>, own: Router, steering: Steering) -> Router 
         .fallback(async move |request: Request| {
             let (request, body) = request.into_parts();
             let peer = peer(&request.extensions).clone();
+            let timer = Timer::start(&request);
             let unfinished = (!is_long_running(&request))
                 .then(|| steering.finish_before_shutdown(&peer.connection));
             let response = gateway
                 .respond(&peer, Request::from_parts(request, body))
                 .await;
+            api.metrics.durations.observe(timer, &response);
             match unfinished {
                 Some(unfinished) => response.map(|body| holding(body, unfinished)),
                 None => response,

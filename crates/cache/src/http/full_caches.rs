@@ -530,7 +530,11 @@ impl HttpApi {
             }
         };
         self.metrics.passed_on.inc();
-        Ok(self.pass_back(answer, &read, seat, arrived, under_way))
+        let mut response = self.pass_back(answer, &read, seat, arrived, under_way);
+        response
+            .extensions_mut()
+            .insert(tidemark_clients::Forwarded);
+        Ok(response)
     }
 
     /// The answer ends cleanly only if the full cache's did, since only that knows whether the

@@ -189,7 +189,7 @@ fn describe(
         "kind": "Event", "apiVersion": "audit.k8s.io/v1", "level": "Metadata",
         "auditID": String::from_utf8_lossy(id.as_bytes()),
         "requestURI": request.uri.path_and_query().map(|uri| uri.as_str()),
-        "sourceIPs": source_addresses(forwarded_for, real_ip, peer.address.ip()),
+        "sourceIPs": source_addresses(forwarded_for, real_ip, peer),
         "userAgent": agent,
         "requestReceivedTimestamp": humantime::format_rfc3339_micros(arrived).to_string(),
     });
@@ -212,15 +212,17 @@ pub fn audit_id(request: &Parts) -> HeaderValue {
 fn source_addresses(
     forwarded_for: Option<&str>,
     real_ip: Option<&str>,
-    peer: IpAddr,
+    peer: &Peer,
 ) -> Vec<IpAddr> {
     let parse = |text: &str| Some(text.trim().parse::<IpAddr>().ok()?.to_canonical());
     let forwarded = forwarded_for.unwrap_or_default().split(',');
     let mut addresses = Vec::from_iter(forwarded.filter_map(parse));
     let real_ip = real_ip.and_then(parse).filter(|it| !addresses.contains(it));
     addresses.extend(real_ip);
-    if addresses.last() != Some(&peer.to_canonical()) {
-        addresses.push(peer.to_canonical());
+    for address in peer.route() {
+        if addresses.last() != Some(&address) {
+            addresses.push(address);
+        }
     }
     addresses
 }

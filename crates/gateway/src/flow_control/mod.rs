@@ -1,4 +1,5 @@
-//! Applies the operator's FlowSchemas and priority levels to the reads that memory answers.
+//! Applies the operator's FlowSchemas and priority levels to the reads that memory answers, and their
+//! rates to forwarded reads too.
 //!
 //! Kubernetes' own defaults are left to the cache's fair queue. They are sized for kube-apiserver: they
 //! would give add-ons three times the share of all nodes. See journal/operators-limits.md.
@@ -105,6 +106,17 @@ impl FlowControl {
         (admitted, Some(Seat(seating.boxed().shared())))
     }
 
+    /// Whether any level that applies has a rate.
+    pub fn has_rates(&self) -> bool {
+        let has_rate = |level: &Arc<Level>| level.requests_per_second.is_some();
+        (self.schemas.load().iter().flat_map(|it| &it.level)).any(has_rate)
+    }
+
+    /// Holds a forwarded read to its level's rate. kube-apiserver applies the seats, but knows no rates.
+    pub fn admit_forwarded(&self, user: &User, read: &Attributes) -> Result<(), Refusal> {
+        (self.classify(user, read)).map_or(Ok(()), |(level, _)| level.count_request())
+    }
+
     /// The read's level, and its flow within that level.
     fn classify(&self, user: &User, read: &Attributes) -> Option<(Arc<Level>, FlowId)> {
         let schemas = self.schemas.load();
@@ -207,12 +219,17 @@ impl FlowControl {
 }
 
 impl Level {
+    fn full(&self) -> Refusal {
+        Refusal::LevelIsFull(self.name.clone())
+    }
+
+    fn count_request(&self) -> Result<(), Refusal> {
+        let take = |rate| self.requests.lock().take_one(rate, Instant::now().into());
+        (self.requests_per_second.map_or(Ok(()), take)).map_err(|_| self.full())
+    }
+
     async fn seat(&self, flow: FlowId, seats: usize, meter: &Meter) -> Result<(), Refusal> {
-        let full = || Refusal::LevelIsFull(self.name.clone());
-        if let Some(rate) = self.requests_per_second {
-            let taken = self.requests.lock().take_one(rate, Instant::now().into());
-            taken.map_err(|_| full())?;
-        }
+        self.count_request()?;
         let Some((cap, queue)) = &self.seats else {
             return Ok(());
         };
@@ -225,7 +242,7 @@ impl Level {
             wait: arrived.elapsed(),
             ..Usage::default()
         });
-        meter.hold(permit.ok_or_else(full)?);
+        meter.hold(permit.ok_or_else(|| self.full())?);
         Ok(())
     }
 }

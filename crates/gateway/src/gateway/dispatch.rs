@@ -137,7 +137,13 @@ impl Gateway {
                     .count_request(request, &response, Way::Memory.as_str(), verb.as_str());
                 Ok(self.complete(visit, response))
             }
-            Outcome::PassOn(passing) => Box::pin(self.pass_on(visit, &caller, passing, body)).await,
+            Outcome::PassOn(passing) => {
+                Box::pin(async {
+                    self.limit_forwarded(visit, &caller).await?;
+                    self.pass_on(visit, &caller, passing, body).await
+                })
+                .await
+            }
         }
     }
 
@@ -238,7 +244,7 @@ impl Gateway {
             });
         }
         let counter = (verb != Verb::Get).then(|| self.metrics.read_bytes(Way::PassedOn.as_str()));
-        let (meter, held) = (self.count_passed_on(visit, &response), (stream, turn));
+        let (meter, held) = (self.count_passed_on(visit, &mut response), (stream, turn));
         let count = move |bytes| {
             _ = (&held, counter.as_ref().map(|it| it.inc_by(bytes as u64)));
             meter.charge(Usage {
@@ -283,7 +289,7 @@ impl Gateway {
         visit: &Visit<'_>,
         errand: &Errand<'_>,
     ) -> Result<Option<Response<Body>>, Refusal> {
-        let (response, stream) = self.send(errand, Body::empty()).await?;
+        let (mut response, stream) = self.send(errand, Body::empty()).await?;
         match response.status().as_u16() {
             401 | 403 | 429 => {}
             // An authorizer has failed. A list also gets this for a revision that etcd has lost.
@@ -292,7 +298,7 @@ impl Gateway {
         }
         let (way, why) = (Way::PassedOn.as_str(), Why::NotAllowed.label());
         (self.metrics).count_request(visit.request, &response, way, why);
-        self.count_passed_on(visit, &response);
+        self.count_passed_on(visit, &mut response);
         Ok(Some(
             response.map(|body| observed(body, move |_| _ = &stream)),
         ))

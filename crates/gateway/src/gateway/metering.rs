@@ -1,15 +1,17 @@
-//! Counts each request for `tidemark top`, whichever way it goes.
+//! Counts each request for `tidemark top`, whichever way it goes, and holds forwarded reads to their rates.
 
 use std::sync::Arc;
 
 use axum::body::Body;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, USER_AGENT};
 use http::{Response, StatusCode};
-use tidemark_clients::{Description, Meter, verb_and_resource};
+use tidemark_clients::{Description, Forwarded, Meter, verb_and_resource};
 use tidemark_net::{Account, Usage};
 
 use super::Gateway;
-use crate::caller::User;
+use crate::attributes::{Attributes, Verb};
+use crate::caller::{Credential, User};
+use crate::refusal::Refusal;
 use crate::visit::Visit;
 
 /// The cache passes most requests with a token on without asking whose it is.
@@ -36,6 +38,38 @@ impl Gateway {
         (visit.meter.clone()).unwrap_or_else(|| self.new_meter(visit, user))
     }
 
+    /// Fails if the caller's level has had its most requests. A read with a meter has been counted already.
+    pub(super) async fn limit_forwarded(
+        &self,
+        visit: &mut Visit<'_>,
+        caller: &Credential,
+    ) -> Result<(), Refusal> {
+        let request = visit.request;
+        if request.method != http::Method::GET
+            || visit.meter.is_some()
+            || !self.flow_control.has_rates()
+        {
+            return Ok(());
+        }
+        // An option that memory does not know must not lift the limit.
+        let by_path = || {
+            let read = Attributes::from_path(request.uri.path())?;
+            let verb = visit.watch.map_or(read.verb, |_| Verb::Watch);
+            Some(Attributes { verb, ..read })
+        };
+        let Some(read) = visit.read.cloned().or_else(by_path) else {
+            return Ok(());
+        };
+        // If the review fails, kube-apiserver may still be able to answer.
+        let user = match visit.user.clone() {
+            None => self.rights.authenticate(caller).await.unwrap_or_default(),
+            known => known,
+        };
+        let admit = |user: &Arc<User>| self.flow_control.admit_forwarded(user, &read);
+        // The refusal is counted and logged as this user's.
+        (user.as_ref().map_or(Ok(()), admit)).inspect_err(|_| visit.user = user.clone())
+    }
+
     pub(super) fn count_refusal(&self, visit: &Visit<'_>, status: StatusCode, why: &str) {
         (self.meter(visit, None)).answered(status.as_u16(), Some(why));
     }
@@ -44,8 +78,9 @@ impl Gateway {
     pub(super) fn count_passed_on(
         &self,
         visit: &Visit<'_>,
-        response: &Response<Body>,
+        response: &mut Response<Body>,
     ) -> Arc<Meter> {
+        response.extensions_mut().insert(Forwarded);
         let (headers, status) = (&visit.request.headers, response.status());
         // kube-apiserver names a FlowSchema only once it has authenticated the caller. So the token
         // is genuine, and so is the account that it names.
@@ -55,6 +90,7 @@ impl Gateway {
             visit.peer.connection.count_as_client();
         }
         let meter = self.meter(visit, claimed.flatten());
+        meter.note_forwarded();
         let length = || headers.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
         // Only a body that was taken is sure to be as long as it says.
         let received: u32 = length().filter(|_| status.is_success()).unwrap_or(0);

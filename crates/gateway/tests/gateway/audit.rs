@@ -19,7 +19,9 @@ async fn the_metrics_are_audited_on_a_line_of_their_own_after_a_torn_one() {
         ("x-forwarded-for", "junk, 10.0.0.1"),
         ("x-real-ip", "10.0.0.2"),
     ];
-    for peer in [world.certified("ann"), uncertified()] {
+    let mut proxied = world.certified("ann");
+    proxied.proxied_from = Some([10, 0, 0, 3].into());
+    for peer in [proxied, uncertified()] {
         metrics(&gateway, &peer, &headers).await;
     }
     gateway.finish().await;
@@ -36,6 +38,10 @@ async fn the_metrics_are_audited_on_a_line_of_their_own_after_a_torn_one() {
     assert_eq!(
         refused["sourceIPs"],
         json!(["10.0.0.1", "10.0.0.2", address])
+    );
+    assert_eq!(
+        answered["sourceIPs"],
+        json!(["10.0.0.1", "10.0.0.2", "10.0.0.3", address])
     );
 }
 

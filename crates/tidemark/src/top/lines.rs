@@ -116,7 +116,15 @@ impl Line {
             *self.would_refuse.entry(why.clone()).or_default() += usage.requests;
         }
         let what = format!("{} {}", activity.verb, activity.resource);
-        *self.weights.entry(what.trim().into()).or_default() += usage.weight();
+        let way = if activity.is_forwarded {
+            " (forwarded)"
+        } else {
+            ""
+        };
+        *self
+            .weights
+            .entry(what.trim().to_owned() + way)
+            .or_default() += usage.weight();
     }
 
     fn rank(&self, order: Order) -> u64 {
