@@ -47,8 +47,8 @@ func TestGatewayFollowsTheFlowSchemaThatLimitPrints(t *testing.T) {
 	kubectl(limit, "delete -f -")
 	await(http.StatusOK)
 	assert.Equal(t, []int{http.StatusOK, http.StatusOK}, forwarded())
-	_, metrics := fetch(t, sure(rest.HTTPClientFor(z.Config(z.cache, z.Admin))), "GET", z.cache+"/metrics", "")
-	for _, way := range []string{"memory", "passed_on", "refused"} {
+	_, metrics := fetch(t, sure(rest.HTTPClientFor(z.AdminConfig(z.cache))), "GET", z.cache+"/metrics", "")
+	for _, way := range []string{"memory", "passed-on", "refused"} {
 		assert.Contains(t, string(metrics), `tidemark_cache_request_seconds_count{verb="list",way="`+way+`"}`)
 	}
 }

@@ -23,10 +23,15 @@ import (
 // inPod is the start of a command line that runs a program with the variables and files of a pod's first
 // container. It mounts them over /var/run in a namespace of its own.
 func inPod(t *testing.T, cluster *harness.Managed, pod *corev1.Pod) []string {
-	core, root := kubernetes.NewForConfigOrDie(cluster.AdminConfig(cluster.URL())).CoreV1(), t.TempDir()
-	for _, mount := range pod.Spec.Containers[0].VolumeMounts {
+	return inContainer(t, cluster, pod, pod.Spec.Containers[0], t.TempDir())
+}
+
+// inContainer is the same for any container. Those with the same root share their volumes.
+func inContainer(t *testing.T, cluster *harness.Managed, pod *corev1.Pod, container corev1.Container, root string) []string {
+	core := kubernetes.NewForConfigOrDie(cluster.AdminConfig(cluster.URL())).CoreV1()
+	for _, mount := range container.VolumeMounts {
+		require.NoError(t, os.MkdirAll(filepath.Join(root, mount.MountPath), 0o700))
 		write := func(name, contents string) {
-			require.NoError(t, os.MkdirAll(filepath.Join(root, mount.MountPath), 0o700))
 			require.NoError(t, os.WriteFile(filepath.Join(root, mount.MountPath, name), []byte(contents), 0o600))
 		}
 		volume := pod.Spec.Volumes[slices.IndexFunc(pod.Spec.Volumes, func(v corev1.Volume) bool { return v.Name == mount.Name })]
@@ -34,6 +39,8 @@ func inPod(t *testing.T, cluster *harness.Managed, pod *corev1.Pod) []string {
 			for name, contents := range sure(core.Secrets(pod.Namespace).Get(t.Context(), volume.Secret.SecretName, metav1.GetOptions{})).Data {
 				write(name, string(contents))
 			}
+		}
+		if volume.Projected == nil {
 			continue
 		}
 		fields := map[string]string{"metadata.namespace": pod.Namespace}
@@ -56,7 +63,7 @@ func inPod(t *testing.T, cluster *harness.Managed, pod *corev1.Pod) []string {
 	host, port, _ := net.SplitHostPort(strings.TrimPrefix(cluster.Balancer, "https://"))
 	argv := []string{"unshare", "--map-root-user", "--mount", "sh", "-c", `mount -n --bind "$0/var/run" /var/run && exec env "$@"`, root,
 		"KUBERNETES_SERVICE_HOST=" + host, "KUBERNETES_SERVICE_PORT=" + port, "KUBECONFIG="}
-	for _, variable := range pod.Spec.Containers[0].Env {
+	for _, variable := range container.Env {
 		argv = append(argv, variable.Name+"="+variable.Value)
 	}
 	return argv

@@ -67,10 +67,10 @@ impl Timer {
 impl Durations {
     pub fn observe(&self, timer: Timer, response: &Response<Body>) {
         let way = match response.status() {
-            _ if response.extensions().get::<Forwarded>().is_some() => "passed_on",
+            _ if response.extensions().get::<Forwarded>().is_some() => "passed-on",
             // Quick refusals would make an overloaded cache look fast.
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => "refused",
-            _ if timer.is_write => "passed_on",
+            _ if timer.is_write => "passed-on",
             _ => "memory",
         };
         self.add((timer.verb, way), timer.arrived.elapsed());

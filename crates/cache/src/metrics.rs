@@ -308,7 +308,7 @@ impl Collector for Exporter {
             ),
             (
                 "request_seconds",
-                "Time until an HTTP response begins, by `verb` and `way`: memory, passed_on or refused.",
+                "Time until an HTTP response begins, by `verb` and `way`: memory, passed-on or refused.",
                 &total.durations,
             ),
             (

@@ -26,6 +26,11 @@ pub fn parse_endpoint(endpoint: &str) -> anyhow::Result<String> {
     Ok(Target::parse(endpoint)?.to_string())
 }
 
+/// Where a URL or `HOST:PORT` leads now. With no host, it stands for every address of this machine.
+pub fn resolve_address(text: &str) -> anyhow::Result<SocketAddr> {
+    Target::parse_listen(text)?.resolve()
+}
+
 /// A host and a port.
 #[derive(Clone)]
 pub(crate) struct Target {

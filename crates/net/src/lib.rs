@@ -61,7 +61,7 @@ mod web_pages;
 mod wire;
 
 pub use accept::Listener;
-pub use address::{is_loopback_url, parse_endpoint, parse_url};
+pub use address::{is_loopback_url, parse_endpoint, parse_url, resolve_address};
 pub use arrivals::Arrivals;
 pub use beat::next_beat;
 pub use body_source::ForwardedBody;

@@ -8,8 +8,8 @@ use tidemark_gateway::checks;
 
 use crate::logging::Logging;
 use crate::{
-    certs, client, collections, config, limit, migrate, operate, order, preflight, resolve, status,
-    top, up,
+    balancer, certs, client, collections, config, limit, migrate, operate, order, preflight,
+    resolve, status, top, up,
 };
 
 /// A watch cache that proves its answers fresh, and the replicated store behind it
@@ -78,6 +78,15 @@ Examples:
   tidemark verify --kubeconfig /etc/kubernetes/admin.conf --cache-urls https://10.0.0.1:7443 \\
       --repeat --metrics-listen 0.0.0.0:7444")]
     Verify(checks::verify::Options),
+    /// Set HAProxy up for the caches, and move a running fleet to them and back
+    #[command(
+        subcommand,
+        after_help = "\
+Examples:
+  tidemark balancer config --listen 10.0.0.10:7420 --caches 10.0.0.4:7420,10.0.0.5:7420 > /etc/haproxy/haproxy.cfg
+  tidemark balancer drain --listen 10.0.0.10:7420"
+    )]
+    Balancer(balancer::Balancer),
     /// Show who reads and writes what, across all caches
     #[command(after_help = "\
 Columns:

@@ -1,6 +1,7 @@
 //! The `tidemark` command: both servers, a local cluster, a small client and the operator's tools.
 
 mod allocator;
+mod balancer;
 mod certs;
 mod cli;
 mod client;
@@ -123,6 +124,7 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Status(options) => status::run(options).await,
         Command::Preflight(options) => preflight::run(options).await,
         Command::Verify(options) => checks::verify::run(options, on_signal()?).await,
+        Command::Balancer(command) => balancer::run(command).await,
         Command::Top(options) => top::run(options).await,
         Command::Limit(options) => limit::run(options),
         Command::Put(options) => client::put(options).await,

@@ -70,7 +70,7 @@ spec:
 ---
 apiVersion: v1
 kind: Service
-metadata: {name: tidemark, namespace: tidemark}
+metadata: {name: tidemark, namespace: tidemark, labels: {app.kubernetes.io/name: tidemark}}
 spec:
   selector: {app.kubernetes.io/name: tidemark}
   ports:

@@ -1,0 +1,112 @@
+//! Fills in deploy/haproxy.cfg, which stays the one place where the balancer's rules are written.
+
+use std::io::{Write, stdout};
+use std::net::SocketAddr;
+
+use anyhow::ensure;
+
+use tidemark_net::resolve_address;
+
+use crate::config::REQUEST;
+
+const EXAMPLE: &str = include_str!("../../../../deploy/haproxy.cfg");
+const EXAMPLE_LUA: &str = "/etc/haproxy/haproxy.lua";
+/// The example's section for clients ends before this.
+const NEXT_SECTION: &str = "\n# This carries no clients.";
+
+#[derive(clap::Args)]
+#[command(next_help_heading = REQUEST)]
+pub struct Options {
+    /// Where clients reach the balancer
+    #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
+    listen: SocketAddr,
+    /// The --listen of each cache. A name is resolved now
+    #[arg(long, value_name = "HOST:PORT,..", value_delimiter = ',', value_parser = resolve_address, required = true)]
+    caches: Vec<SocketAddr>,
+    /// For a cut-over: the share of the clients' addresses that go to the caches. A higher one includes the lower
+    #[arg(long, value_parser = clap::value_parser!(u8).range(0..=100), requires = "apiservers")]
+    percent: Option<u8>,
+    /// The kube-apiservers, to which the other addresses go
+    #[arg(long, value_name = "HOST:PORT,..", value_delimiter = ',', value_parser = resolve_address, requires = "percent")]
+    apiservers: Vec<SocketAddr>,
+    /// Where deploy/haproxy.lua is installed
+    #[arg(long, value_name = "FILE", default_value = EXAMPLE_LUA)]
+    lua: String,
+}
+
+pub fn run(options: &Options) -> anyhow::Result<()> {
+    let mut seen = vec![options.listen];
+    for server in options.caches.iter().chain(&options.apiservers) {
+        ensure!(
+            !server.ip().is_unspecified(),
+            "{server} is no address that a balancer can dial: name the server's own"
+        );
+        ensure!(
+            !seen.contains(server),
+            "{server} is named twice among --listen, --caches and --apiservers"
+        );
+        seen.push(*server);
+    }
+    ensure!(
+        !options.lua.contains(['\'', '\n']),
+        "HAProxy cannot load a --lua with a quote or a line break in its path"
+    );
+    Ok(stdout().write_all(render(options).as_bytes())?)
+}
+
+fn render(options: &Options) -> String {
+    // Several balancers may run on one machine, and a reload must find the same names.
+    let suffix = (options.listen.to_string()).replace(|it: char| !it.is_alphanumeric(), "-");
+    let mut text = String::new();
+    for line in EXAMPLE.split_inclusive('\n') {
+        let line = line.replace("abns@tidemark-", &format!("abns@tidemark-{suffix}-"));
+        if line.contains("cache-1") {
+            text.extend((1..).zip(&options.caches).map(|(nth, cache)| {
+                // The example's own words go first, so that no address of the caller's is taken for one.
+                let line = line.replace("cache-1", &format!("cache-{nth}"));
+                let line = line.replace("agent-port 7420", &format!("agent-port {}", cache.port()));
+                let line = line.replace(
+                    "agent-addr 10.0.0.4",
+                    &format!("agent-addr {}", host(cache)),
+                );
+                line.replacen(" 10.0.0.4:7420", &format!(" {cache}"), 1)
+            }));
+        } else if !line.contains("cache-2") && !line.contains("cache-3") {
+            let line = line.replace("10.0.0.10:7420", &options.listen.to_string());
+            text += &line.replace(EXAMPLE_LUA, &format!("'{}'", options.lua));
+        }
+    }
+    match options.percent {
+        Some(percent) => {
+            let rest = direct_route(percent, &options.apiservers) + NEXT_SECTION;
+            text.replacen(NEXT_SECTION, &rest, 1)
+        }
+        None => text,
+    }
+}
+
+/// HAProxy would take an IPv6 address's last group for a port, unless a colon follows.
+fn host(server: &SocketAddr) -> String {
+    format!("{}{}", server.ip(), if server.is_ipv6() { ":" } else { "" })
+}
+
+/// kube-apiserver rejects the header that caches get, so it has a section of its own.
+fn direct_route(percent: u8, apiservers: &[SocketAddr]) -> String {
+    let servers = (1..).zip(apiservers);
+    let servers = servers.map(|(nth, it)| format!("    server apiserver-{nth} {it}\n"));
+    format!(
+        "
+    # {percent}% of the addresses go to the caches.
+    use_backend apiservers if {{ src,crc32,mod(100) ge {percent} }}
+
+backend apiservers
+    balance leastconn
+    retries 3
+    option redispatch 1
+    option httpchk GET /readyz
+    # Only the checks skip verification. Clients still verify kube-apiserver's certificate themselves.
+    default-server check check-ssl verify none inter 1s fall 3 rise 2
+{}",
+        String::from_iter(servers)
+    )
+}

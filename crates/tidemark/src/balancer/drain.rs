@@ -1,0 +1,142 @@
+//! Closes the connections that HAProxy's old workers still hold after a reload.
+//!
+//! A watcher keeps its connection for good, so a reload alone moves nobody. HAProxy's own
+//! `hard-stop-after` would send the whole fleet back at one instant.
+
+use std::collections::BTreeMap;
+use std::io::{Write, stdout};
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU16;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use tidemark_net::resolve_address;
+
+use crate::config::REQUEST;
+
+/// A worker lists 100,000 connections well within this.
+const PATIENCE: Duration = Duration::from_secs(30);
+const PROGRESS_INTERVAL_SECONDS: usize = 10;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = REQUEST)]
+pub struct Options {
+    /// Where clients reach the balancer. Its other ports are left alone
+    #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
+    listen: SocketAddr,
+    /// The socket of HAProxy's master process, as in its -S
+    #[arg(long, value_name = "FILE", default_value = "/run/haproxy-master.sock")]
+    master_socket: PathBuf,
+    /// How many addresses lose their connections each second
+    #[arg(long, value_name = "N", default_value = "20")]
+    nodes_per_second: NonZeroU16,
+}
+
+/// A connection's id in a worker, which is named by its process id.
+struct Session {
+    worker: u32,
+    id: String,
+}
+
+pub async fn run(options: &Options) -> anyhow::Result<()> {
+    let socket = &options.master_socket;
+    let mut nodes = BTreeMap::<IpAddr, Vec<Session>>::new();
+    for worker in old_workers(&ask(socket, "show proc").await?)? {
+        let sessions = ask(socket, &format!("@!{worker} show sess")).await?;
+        for (id, source) in sessions.lines().filter_map(id_and_source) {
+            let session = Session { worker, id };
+            if is_at_our_port(options, &session).await? {
+                nodes.entry(source).or_default().push(session);
+            }
+        }
+    }
+    let (rate, mut closed) = (options.nodes_per_second.get(), 0);
+    let mut turns = interval(Duration::from_secs(1) / u32::from(rate));
+    turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    for (done, sessions) in nodes.values().enumerate() {
+        if done % (PROGRESS_INTERVAL_SECONDS * usize::from(rate)) == 0 {
+            writeln!(stdout(), "{} nodes to go", nodes.len() - done)?;
+        }
+        turns.tick().await;
+        for session @ Session { worker, id } in sessions {
+            // It may have ended meanwhile, and HAProxy reuses ids.
+            if is_at_our_port(options, session).await? {
+                let answer = ask(socket, &format!("@!{worker} shutdown session {id}")).await?;
+                closed += usize::from(answer.trim().is_empty());
+                ensure!(
+                    !answer.contains("Permission denied"),
+                    "{} does not have the level admin",
+                    socket.display()
+                );
+            }
+        }
+    }
+    let (nodes, listen) = (nodes.len(), options.listen);
+    Ok(writeln!(
+        stdout(),
+        "closed {closed} connections of {nodes} nodes, which came to {listen} before the last reload"
+    )?)
+}
+
+async fn is_at_our_port(
+    options: &Options,
+    Session { worker, id }: &Session,
+) -> anyhow::Result<bool> {
+    let details = ask(
+        &options.master_socket,
+        &format!("@!{worker} show sess {id}"),
+    )
+    .await?;
+    let frontend = details
+        .lines()
+        .find(|it| it.trim().starts_with("frontend="));
+    let (ours, dialled) = (options.listen, frontend.and_then(|it| address(it, "addr=")));
+    Ok(dialled.is_some_and(|it| {
+        it.port() == ours.port() && (ours.ip().is_unspecified() || it.ip() == ours.ip())
+    }))
+}
+
+async fn ask(socket: &Path, command: &str) -> anyhow::Result<String> {
+    let asking = async {
+        let (mut stream, mut answer) = (UnixStream::connect(socket).await?, String::new());
+        stream.write_all(format!("{command}\n").as_bytes()).await?;
+        stream.shutdown().await?;
+        stream.read_to_string(&mut answer).await?;
+        std::io::Result::Ok(answer)
+    };
+    let answer = timeout(PATIENCE, asking)
+        .await
+        .map_err(Into::into)
+        .flatten();
+    answer.with_context(|| format!("cannot ask HAProxy at --master-socket {}", socket.display()))
+}
+
+/// The process ids under that heading of `show proc`.
+fn old_workers(processes: &str) -> anyhow::Result<Vec<u32>> {
+    ensure!(
+        processes.contains("\n# workers"),
+        "--master-socket is not that of HAProxy's master process, which its -S names"
+    );
+    let lines = processes.lines().skip_while(|it| *it != "# old workers");
+    let ids = lines.skip(1).map(|it| it.split(' ').next()?.parse().ok());
+    Ok(ids.map_while(|id| id).collect())
+}
+
+/// Of a line of `show sess`, if a client has dialled it.
+fn id_and_source(line: &str) -> Option<(String, IpAddr)> {
+    let (id, _) = line.split_once(": proto=tcp")?;
+    Some((id.to_owned(), address(line, "src=")?.ip()))
+}
+
+/// HAProxy writes an IPv6 address without brackets.
+fn address(line: &str, name: &str) -> Option<SocketAddr> {
+    let value = line.split(' ').find_map(|it| it.strip_prefix(name))?;
+    let (host, port) = value.rsplit_once(':')?;
+    let host: IpAddr = host.parse().ok()?;
+    Some((host.to_canonical(), port.parse().ok()?).into())
+}
