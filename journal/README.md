@@ -92,6 +92,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [old-revisions](old-revisions.md) | Idle collections, and pages from before the window |
 | [protobuf](protobuf.md) | Storing, serving and converting Kubernetes' protobuf (partly superseded by relist-once) |
 | [converting-once](converting-once.md) | A large list in JSON proves that its objects convert, and converts them as it sends |
+| [cutting-over](cutting-over.md) | Moving a fleet by closing a reloaded balancer's old connections, and a chart whose pods issue their own certificates |
 | [gaining-trust](gaining-trust.md) | `tidemark preflight` and `tidemark verify` |
 | [large-answers](large-answers.md) | Shards, rendering ahead, and compressing a live stream once |
 | [gzip](gzip.md) | A deflate encoder of our own, and one reader on many cores |
