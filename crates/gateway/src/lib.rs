@@ -55,7 +55,7 @@ pub use memory::{
 };
 pub use options::{Authorizer, Options};
 pub use passed_watch::passed_on_in_each_framing;
-pub use past::{Replay, replay};
+pub use past::{Replay, Replayer, replay};
 pub use reflection::{News, NotProven, Reflection, Upstream};
 pub use returned::mark_key;
 pub use showing::{

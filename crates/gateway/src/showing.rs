@@ -120,14 +120,9 @@ pub trait WatchCache: Send + Sync {
         None
     }
 
-    /// Whether the changes after a revision are about to be forgotten.
-    fn is_urgent(&self, _after: i64) -> bool {
-        false
-    }
-
-    /// How many kube-apiservers its watches go to. A replay opens as many at once.
-    fn apiservers(&self) -> usize {
-        1
+    /// How many watches one replay may have open here. Each takes one of the cache's seats in flow control.
+    fn most_watches(&self) -> usize {
+        16
     }
 }
 

@@ -16,7 +16,6 @@ use super::Shared;
 use super::archive::KindArchive;
 use super::location::find_in_store;
 use crate::apiservers::{Pinned, Server};
-use crate::past::Race;
 use crate::showing::{Replayed, WatchCache};
 
 /// How long another kube-apiserver may take to name its defaults, and to show where it keeps the kind.
@@ -32,12 +31,8 @@ pub struct LongPast {
 }
 
 impl LongPast {
-    /// All kube-apiservers that show the kind as the one does which is followed. The changes after a
-    /// revision that `is_urgent` are asked of all at once.
-    pub fn at_apiservers(
-        &self,
-        is_urgent: impl Fn(i64) -> bool + Send + Sync + 'static,
-    ) -> Arc<dyn WatchCache> {
+    /// All kube-apiservers that show the kind as the one does which is followed. That one comes first.
+    pub fn apiservers(&self) -> Vec<Arc<dyn WatchCache>> {
         let followed = self.archive.source.load_full();
         let is_other = |(_, server): &(usize, &Server)| {
             let is_followed = followed
@@ -48,7 +43,7 @@ impl LongPast {
         let others = self.shared.servers.all().enumerate().filter(is_other);
         let mut servers: Vec<Arc<dyn WatchCache>> = vec![self.archive.clone()];
         servers.extend(others.map(|(it, _)| Arc::new(OtherServer::new(self.clone(), it)) as _));
-        Arc::new(Race::new(servers, is_urgent))
+        servers
     }
 
     /// The name of the defaults of the process that is followed.

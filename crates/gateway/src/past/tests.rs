@@ -7,6 +7,9 @@ use futures::stream::BoxStream;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use parking_lot::Mutex;
+
+use super::schedule::STEPS;
 use super::*;
 use crate::showing::Replayed;
 use crate::showing::Version;
@@ -19,7 +22,7 @@ struct Model {
     forgotten: Mutex<usize>,
     forgets: usize,
     random: Mutex<SmallRng>,
-    apiservers: usize,
+    most_watches: usize,
     names_oldest: bool,
     /// Watches from before this revision are a hundred times slower.
     slow_below: i64,
@@ -44,7 +47,7 @@ impl Model {
             changes: changes.collect(),
             forgotten: forgotten.into(),
             forgets,
-            apiservers: random.random_range(1..5),
+            most_watches: random.random_range(1..9),
             names_oldest: forgets == 0 && random.random(),
             slow_below: random.random_range(0..HEAD),
             random: random.into(),
@@ -83,8 +86,8 @@ impl WatchCache for Model {
         (self.names_oldest).then(|| self.changes[*self.forgotten.lock()].version.revision - 1)
     }
 
-    fn apiservers(&self) -> usize {
-        self.apiservers
+    fn most_watches(&self) -> usize {
+        self.most_watches
     }
 }
 
@@ -99,7 +102,13 @@ async fn whatever_breaks_off_or_is_forgotten_a_replay_has_every_change_after_its
         // The watch cache accepts this revision even if it has forgotten a part of the next.
         let after = cache.changes[forgotten].version.revision - 1;
         for after in [after, after / 2] {
-            let replayed = replay(cache.clone(), after, 99_000, usize::MAX).await;
+            // It takes the kind for a busy one, and so opens many watches.
+            let replayer = Replayer {
+                changes_per_revision: 1.0,
+                is_urgent: Arc::new(move |after| after < seed as i64 * 50),
+                ..Replayer::new(vec![cache.clone(); 1 + seed as usize / 3 % 3])
+            };
+            let replayed = replayer.replay(after, 99_000, usize::MAX).await;
             assert_eq!(
                 replayed.changes,
                 cache.between(replayed.floor, 99_000),
@@ -151,7 +160,7 @@ impl WatchCache for OneSlowServer {
         futures::stream::iter(after + 1..).then(change).boxed()
     }
 
-    fn apiservers(&self) -> usize {
+    fn most_watches(&self) -> usize {
         3
     }
 }
@@ -271,8 +280,11 @@ impl WatchCache for Full {
 async fn changes_that_are_about_to_be_forgotten_come_from_whichever_server_is_well() {
     for well in 0..3 {
         let servers = [0, 1, 2].map(|it| Full::new(9000, if it == well { 50 } else { 4000 }));
-        let race = Race::new(servers.map(|it| it as _).into(), |after| after < 25_000);
-        let replayed = replay(Arc::new(race), 10_000, HEAD, usize::MAX).await;
+        let replayer = Replayer {
+            is_urgent: Arc::new(|after| after < 25_000),
+            ..Replayer::new(servers.map(|it| it as _).into())
+        };
+        let replayed = replayer.replay(10_000, HEAD, usize::MAX).await;
         let revisions = replayed.changes.iter().map(|it| it.version.revision);
         assert!(revisions.eq(10_001..=HEAD), "{well}: {}", replayed.floor);
     }
@@ -282,8 +294,8 @@ async fn changes_that_are_about_to_be_forgotten_come_from_whichever_server_is_we
 async fn healthy_servers_get_one_watch_for_each_stretch_and_a_restarted_one_shortens_no_past() {
     for (firsts, most_watches) in [([0; 3], 12), ([0, 90_000, 0], 40), ([90_000, 0, 0], 40)] {
         let servers = firsts.map(|first| Full::new(first, 50));
-        let race = Race::new(servers.clone().map(|it| it as _).into(), |_| false);
-        let replayed = replay(Arc::new(race), 10_000, HEAD, usize::MAX).await;
+        let replayer = Replayer::new(servers.clone().map(|it| it as _).into());
+        let replayed = replayer.replay(10_000, HEAD, usize::MAX).await;
         assert_eq!((replayed.floor, replayed.changes.len()), (10_000, 90_000));
         let watches: usize = servers.iter().map(|it| *it.watches.lock()).sum();
         assert!(watches <= most_watches, "{watches}");
@@ -306,6 +318,10 @@ async fn what_was_read_before_a_hole_is_kept_apart() {
         fn oldest_accepted(&self) -> Option<i64> {
             Some(25_000)
         }
+
+        fn most_watches(&self) -> usize {
+            1
+        }
     }
 
     let server = Arc::new(Overtaking(Full::new(0, 0)));
@@ -319,4 +335,55 @@ async fn what_was_read_before_a_hole_is_kept_apart() {
         revisions(&replayed.before_hole),
         Vec::from_iter(10_001..19_999)
     );
+}
+
+/// A change in every revision. It opens a watch in 0.3 s, and ends it after 2,400 changes, which take a second.
+#[derive(Default)]
+struct Saturated(Mutex<usize>);
+
+impl WatchCache for Saturated {
+    fn replay(&self, after: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
+        *self.0.lock() += 1;
+        let watch = OneSlowServer(1.into()).replay(after, None).take(2400);
+        let slowed = watch.chunks(100).enumerate().then(|(nth, run)| async move {
+            tokio::time::sleep(Duration::from_millis(if nth == 0 { 300 } else { 30 })).await;
+            futures::stream::iter(run)
+        });
+        slowed.flatten().boxed()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn saturated_servers_get_their_watches_side_by_side() {
+    let (servers, began) = (
+        [(); 3].map(|()| Arc::<Saturated>::default()),
+        Instant::now(),
+    );
+    let replayer = Replayer {
+        changes_per_revision: 1.0,
+        ..Replayer::new(servers.clone().map(|it| it as _).into())
+    };
+    let replayed = replayer.replay(10_000, HEAD, usize::MAX).await;
+    let revisions = replayed.changes.iter().map(|it| it.version.revision);
+    assert!(revisions.eq(10_001..=HEAD));
+    let watches: usize = servers.iter().map(|it| *it.0.lock()).sum();
+    // This is virtual time. One watch after another at each server would take 16 s, and 38 watches.
+    let took = began.elapsed();
+    assert!(
+        took < Duration::from_secs(2) && watches <= 48,
+        "{took:?}, {watches}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_that_cannot_reach_far_enough_is_abandoned_at_the_first_refusals() {
+    let (servers, began) = ([(); 3].map(|()| Full::new(50_000, 50)), Instant::now());
+    let replayer = Replayer {
+        useless_above: 20_000,
+        ..Replayer::new(servers.map(|it| it as _).into())
+    };
+    let replayed = replayer.replay(10_000, HEAD, usize::MAX).await;
+    assert_eq!((replayed.floor, replayed.changes.len()), (HEAD, 0));
+    assert!((50_000..51_000).contains(&replayed.abandoned_at.unwrap()));
+    assert!(began.elapsed() < Duration::from_millis(200));
 }

@@ -18,9 +18,12 @@ async fn no_past_is_replayed_by_a_kube_apiserver_that_keeps_the_kind_in_another_
 
         world.script.lock().revision_offset = offset;
         let past = world.memory.0.lock().long_past.take().unwrap();
-        let past = past.at_apiservers(|_| false);
-        for replay in [(); 2].map(|()| past.replay(7, Some(8))) {
-            tokio::spawn(replay.count());
+        let servers = past.apiservers();
+        assert_eq!(servers.len(), 2);
+        for server in &servers {
+            // The followed one takes over from one that shows nothing, as it would in a replay.
+            let watches = [server, &servers[0]].map(|it| it.replay(7, Some(8)));
+            tokio::spawn(futures::stream::iter(watches).flatten().count());
         }
         eventually("both replays have begun", || watches().len() >= 3).await;
         let used = std::collections::BTreeSet::from_iter(watches());

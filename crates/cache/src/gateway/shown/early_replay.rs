@@ -9,11 +9,7 @@ use tokio::time::timeout;
 use super::comparison::Comparison;
 use super::past::{Linked, Past, REPLAYED_OUTAGES, Sources, Witness, with_margin};
 use super::peers::{STORE_PATIENCE, Whom};
-use crate::gateway::ages::WATCH_CACHE_EVENTS;
 use crate::gateway::own_keys::read;
-
-/// A full watch cache still has so many by the time a watch has been opened.
-const SURELY_KEPT_REVISIONS: i64 = WATCH_CACHE_EVENTS as i64 - 1400;
 
 pub enum Early {
     FromPeer(Past),
@@ -38,9 +34,7 @@ pub async fn replay_early(
         REPLAYED_OUTAGES.contains(&(through.0 - began.0)) && !mirror.past_reader(began).is_near();
     is_replayed.then_some(())?;
     let after = (note.oldest_bookmark).map_or(with_margin(began, through, true), Revision);
-    // A refused watch loses more time than the oldest few clients would need for a second replay.
-    let surely_kept = mirror.probed_revision() - SURELY_KEPT_REVISIONS;
-    let after = after.max(surely_kept).min(began);
+    let after = after.min(began);
     for whom in [Whom::Running, Whom::Reader] {
         if let Some(peers) = &sources.peers
             && let Some(past) = peers.past(whom, [after, after, through], max_bytes).await

@@ -13,7 +13,7 @@ use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt};
 use rayon::prelude::*;
 use tidemark_gateway::{
-    Archive, LongPast, Replay, Replayed, Unfetched, Version, WatchCache, replay,
+    Archive, LongPast, Replay, Replayed, Replayer, Unfetched, Version, WatchCache, replay,
 };
 use tidemark_history::{Key, KeyRange, Revision, Topic};
 use tidemark_mirror::{Event, Index, Mirror, Record};
@@ -226,7 +226,7 @@ impl Sources {
                 }
                 let source = match cost > CHEAP_REPLAY_EVENTS {
                     true => self.all_apiservers(through),
-                    false => self.archive.clone(),
+                    false => Replayer::new(vec![self.archive.clone()]),
                 };
                 let is_busy = self.likely_events(through.0 - wanted.0) > CHEAP_REPLAY_EVENTS;
                 let after = with_margin(wanted, through, is_busy).max(lowest);
@@ -333,7 +333,7 @@ impl Sources {
     }
 
     /// The followed kube-apiserver, and those that show the kind alike, for a replay up to `through`.
-    pub fn all_apiservers(&self, through: Revision) -> Arc<dyn WatchCache> {
+    pub fn all_apiservers(&self, through: Revision) -> Replayer {
         let (mirror, keys) = (self.mirror.clone(), self.keys.clone());
         let is_urgent = move |after| {
             // Up to `through`, every revision is taken to be one of this kind's.
@@ -346,17 +346,19 @@ impl Sources {
             older + (view.revision().0 - begin.0) > URGENT_EVENTS
                 && older + newer() as i64 > URGENT_EVENTS
         };
-        let all = self
-            .long_past
-            .as_ref()
-            .map(|it| it.at_apiservers(is_urgent));
-        all.unwrap_or_else(|| self.archive.clone())
+        let all = self.long_past.as_ref().map(LongPast::apiservers);
+        Replayer {
+            is_urgent: Arc::new(is_urgent),
+            changes_per_revision: self.likely_events(SAMPLE_REVISIONS) as f64
+                / SAMPLE_REVISIONS as f64,
+            ..Replayer::new(all.unwrap_or_else(|| vec![self.archive.clone()]))
+        }
     }
 
     /// The events after `after` by the word of `source`, or the newest of them. `None` if the store does not answer.
     pub async fn replay(
         &self,
-        source: Arc<dyn WatchCache>,
+        source: Replayer,
         after: Revision,
         through: Revision,
         max_bytes: usize,

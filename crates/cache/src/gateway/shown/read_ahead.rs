@@ -7,37 +7,38 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
-use tidemark_gateway::{Replay, Replayed, WatchCache, replay};
+use tidemark_gateway::{Replay, Replayed, Replayer, WatchCache};
 use tidemark_history::{Key, Revision};
 use tidemark_mirror::Mirror;
 
 use super::admit::Admitter;
 use super::replayed::VersionsAt;
 
-/// The store's members get a third each.
-const KEYS_PER_READ: usize = 3072;
-const READS_AT_ONCE: usize = 4;
+/// Each watch of a replay brings a few times as many, and they all end at about the same time.
+const KEYS_PER_READ: usize = 512;
+const READS_AT_ONCE: usize = 15;
 
-/// As [`replay`], and most of what the first change of each key replaced.
+/// As [`Replayer::replay`], and most of what the first change of each key replaced.
 pub async fn replay_and_read(
     mirror: &Mirror,
     admitter: &Admitter,
-    source: Arc<dyn WatchCache>,
+    mut replayer: Replayer,
     (after, through): (Revision, Revision),
     max_bytes: usize,
 ) -> (Replay, Vec<VersionsAt>) {
     let (reads, batches) = mpsc::unbounded();
-    let listened = Arc::new(Listened {
-        source,
-        listener: Arc::new(Listener {
-            admitter: admitter.clone(),
-            through,
-            first_changes: Mutex::default(),
-            reads: reads.clone(),
-        }),
+    let listener = Arc::new(Listener {
+        admitter: admitter.clone(),
+        through,
+        first_changes: Mutex::default(),
+        reads: reads.clone(),
     });
+    for server in &mut replayer.servers {
+        let (source, listener) = (server.clone(), listener.clone());
+        *server = Arc::new(Listened { source, listener });
+    }
     let replaying = async {
-        let replay = replay(listened, after.0, through.0, max_bytes).await;
+        let replay = replayer.replay(after.0, through.0, max_bytes).await;
         reads.close_channel();
         replay
     };
@@ -132,11 +133,7 @@ impl WatchCache for Listened {
         self.source.oldest_accepted()
     }
 
-    fn is_urgent(&self, after: i64) -> bool {
-        self.source.is_urgent(after)
-    }
-
-    fn apiservers(&self) -> usize {
-        self.source.apiservers()
+    fn most_watches(&self) -> usize {
+        self.source.most_watches()
     }
 }

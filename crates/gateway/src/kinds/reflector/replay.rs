@@ -129,7 +129,7 @@ impl WatchCache for KindUpstream {
         Some(self.oldest_accepted.load(Relaxed) - 1)
     }
 
-    fn apiservers(&self) -> usize {
+    fn most_watches(&self) -> usize {
         SPREAD
     }
 
