@@ -56,7 +56,7 @@ pub use report::Report;
 pub use settings::{Peers, Settings};
 pub use timing::{BACKFILL_TIMEOUT, IDLE_WATCHER_GRACE};
 pub use trimmed::Trimmed;
-pub use upstream::{PastReader, PeerPort, SHARING_PATH, Transfer};
+pub use upstream::{MAX_GAP_DISTANCE, MAX_REVISIONS, PastReader, PeerPort, SHARING_PATH, Transfer};
 pub use upstream::{check_members, check_version};
 pub use watch::Watch;
 pub use window_clock::WindowClock;

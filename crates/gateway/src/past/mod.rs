@@ -60,8 +60,10 @@ pub struct Replayer {
     pub changes_per_revision: f64,
     /// Whether the changes after a revision are about to be forgotten. All servers are then asked for them.
     pub is_urgent: Arc<dyn Fn(i64) -> bool + Send + Sync>,
-    /// The replay is abandoned as soon as changes after this revision are found to be forgotten.
-    pub useless_above: i64,
+    /// Whether the replay should be abandoned if the changes up to a revision are forgotten.
+    pub is_useless_above: Arc<dyn Fn(i64) -> bool + Send + Sync>,
+    /// Whether that is expected. No second watch is then opened before the first has had its answer.
+    pub is_doubtful: bool,
 }
 
 impl Replayer {
@@ -71,7 +73,8 @@ impl Replayer {
             servers,
             changes_per_revision: 0.0,
             is_urgent: Arc::new(|_| false),
-            useless_above: i64::MAX,
+            is_useless_above: Arc::new(|_| false),
+            is_doubtful: false,
         }
     }
 
@@ -79,7 +82,7 @@ impl Replayer {
     /// `max_bytes`. The store must have passed `through`.
     pub async fn replay(&self, after: i64, through: i64, max_bytes: usize) -> Replay {
         // A watch from revision 0 would begin with the present objects instead.
-        let mut schedule = Schedule::new(self, after.max(2), through, max_bytes);
+        let mut schedule = Schedule::new(self, after.max(2), through, max_bytes, Instant::now());
         let (sender, mut reports) = mpsc::unbounded_channel();
         let mut tasks = HashMap::new();
         let mut ticks = tokio::time::interval(TICK);

@@ -16,11 +16,13 @@ use crate::showing::Change;
 const USUAL_EVENTS: f64 = 8192.0;
 const LEAST_EVENTS: f64 = 2048.0;
 /// Each server gets at most so many watches before their speed is known.
-const FIRST_WATCHES: usize = 2;
+const FIRST_WATCHES: usize = 3;
 /// At 2,000 writes a second, kube-apiserver ends a watch after about this long.
 const WATCH_SECONDS: f64 = 0.5;
 /// A healthy server has opened a watch by then, and shown its speed.
 const TRIAL: Duration = Duration::from_millis(200);
+/// How long a doubtful replay waits to be refused.
+const DOUBT: Duration = Duration::from_secs(1);
 /// A rival costs its server as much as any watch, so it has to promise this many times the speed.
 const RIVAL_SPEEDUP: f64 = 3.0;
 /// A watch is closed once it is so far behind what others have read.
@@ -56,9 +58,12 @@ pub struct Schedule<'a> {
     opened: usize,
     /// The changes that all watches have read, and the revisions that those lay in.
     sample: (usize, i64),
+    /// That of the latest watch that has read its part, in revisions a second.
+    finishing_speed: f64,
     next: Option<Change>,
     is_unanswered: bool,
     abandoned_at: Option<i64>,
+    doubted_until: Instant,
 }
 
 #[derive(Clone)]
@@ -98,7 +103,13 @@ impl Watch {
 }
 
 impl<'a> Schedule<'a> {
-    pub fn new(replayer: &'a Replayer, after: i64, through: i64, max_bytes: usize) -> Self {
+    pub fn new(
+        replayer: &'a Replayer,
+        after: i64,
+        through: i64,
+        max_bytes: usize,
+        now: Instant,
+    ) -> Self {
         let untried = Server {
             speed: UNTRIED_SPEED,
             oldest: 0,
@@ -121,9 +132,11 @@ impl<'a> Schedule<'a> {
             watches: Vec::new(),
             opened: 0,
             sample: (0, 0),
+            finishing_speed: 0.0,
             next: None,
             is_unanswered: false,
             abandoned_at: None,
+            doubted_until: now + DOUBT * u32::from(replayer.is_doubtful),
         }
     }
 
@@ -217,6 +230,9 @@ impl<'a> Schedule<'a> {
         if shows_speed && (!watch.is_silent() || lasted >= TRIAL) {
             server.speed = watch.speed(now);
         }
+        if revisions > MAX_LAG_REVISIONS {
+            self.finishing_speed = watch.speed(now);
+        }
         if !watch.is_silent() {
             (server.fruitless, server.failure) = (0, None);
             // Newer stretches say nothing of how fast the oldest is being forgotten.
@@ -239,21 +255,33 @@ impl<'a> Schedule<'a> {
         }
         while let Some(floor) = self.unreadable_through() {
             self.coverage.raise_floor(floor);
-            if floor > self.replayer.useless_above && !self.is_unanswered {
+            if !self.is_unanswered && (self.replayer.is_useless_above)(floor) {
                 self.abandoned_at = Some(floor.min(self.through));
                 self.coverage.raise_floor(self.through + 1);
             }
         }
+        // Each accepted watch costs its server the whole distance, even if the replay is abandoned.
+        let is_doubted = now < self.doubted_until && self.sample.1 == 0;
         // Gaps that nobody reads come first, since the servers take only so many watches.
         for (leg, readers) in self.legs() {
             if readers.is_empty() {
-                let most = FIRST_WATCHES * self.servers.len();
+                let most = if is_doubted {
+                    1
+                } else {
+                    FIRST_WATCHES * self.servers.len()
+                };
                 let count = (self.likely_changes(leg) / USUAL_EVENTS) as usize;
-                self.cut(leg, 0, count.clamp(1, most), now);
+                self.cut(leg, None, count.clamp(1, most), now);
             }
         }
         for (leg, readers) in self.legs() {
-            self.hasten(leg, &readers, now);
+            let is_silent = readers.iter().all(Watch::is_silent);
+            if is_silent && (is_doubted || (self.replayer.is_urgent)(leg.after)) {
+                self.ask_all(leg, &readers, now);
+            }
+            if !is_doubted {
+                self.hasten(leg, &readers, now);
+            }
         }
         let orders = self.watches.iter().map(|it| it.order);
         orders.filter(|it| it.id >= first_new).collect()
@@ -328,15 +356,17 @@ impl<'a> Schedule<'a> {
         per_revision * (stretch.through - stretch.after) as f64
     }
 
-    /// Opens more watches for a leg whose `readers` are slow, or may come too late.
-    fn hasten(&mut self, leg: Stretch, readers: &[Watch], now: Instant) {
+    fn ask_all(&mut self, leg: Stretch, readers: &[Watch], now: Instant) {
         let mut busy = Vec::from_iter(readers.iter().map(|it| it.order.server));
-        if readers.iter().all(Watch::is_silent) && (self.replayer.is_urgent)(leg.after) {
-            while let Some(server) = self.quickest(leg.after, &busy, now) {
-                self.open(server, leg, now);
-                busy.push(server);
-            }
+        while let Some(server) = self.quickest(leg.after, &busy, now) {
+            self.open(server, leg, now);
+            busy.push(server);
         }
+    }
+
+    /// Opens more watches for a leg whose `readers` are slow.
+    fn hasten(&mut self, leg: Stretch, readers: &[Watch], now: Instant) {
+        let busy = Vec::from_iter(readers.iter().map(|it| it.order.server));
         let is_on_trial = |it: &Watch| now - it.opened_at < TRIAL;
         let speed = readers.iter().map(|it| it.speed(now)).reduce(f64::max);
         let Some(speed) = speed.filter(|_| !readers.iter().any(is_on_trial)) else {
@@ -345,7 +375,7 @@ impl<'a> Schedule<'a> {
         let needed = (leg.through - leg.after) as f64 / speed / WATCH_SECONDS;
         let count = needed.min(self.likely_changes(leg) / LEAST_EVENTS).round() as usize;
         if count > 1 {
-            self.cut(leg, 1, count, now);
+            self.cut(leg, Some(speed), count, now);
         } else if needed > 1.0
             && let Some(server) = self.quickest(leg.after, &busy, now)
             && self.servers[server].speed > speed * RIVAL_SPEEDUP
@@ -354,9 +384,10 @@ impl<'a> Schedule<'a> {
         }
     }
 
-    /// Cuts a leg into `count` parts, or as many as the servers have room for, and opens a watch for
-    /// each from the `first` on.
-    fn cut(&mut self, leg: Stretch, first: usize, count: usize, now: Instant) {
+    /// Cuts a leg into `count` parts, or as many as the servers have room for, and opens a watch for each.
+    /// If a watch of some `speed` is reading it, that keeps the first part.
+    fn cut(&mut self, leg: Stretch, speed: Option<f64>, count: usize, now: Instant) {
+        let first = usize::from(speed.is_some());
         let usable = (0..self.servers.len()).filter(|it| self.may_have(*it, leg.through - 1));
         let room: usize = usable.map(|it| self.room_at(it)).sum();
         // Otherwise the first leg to be cut would leave the others whole.
@@ -364,8 +395,17 @@ impl<'a> Schedule<'a> {
         let share = (leg.through - leg.after) as f64 / unread.sum::<i64>() as f64;
         let fair = (share * (room + self.watches.len()) as f64).ceil() as usize;
         let count = count.min(first + room).min(fair.max(2));
-        let length = i128::from(leg.through - leg.after);
-        let at = |nth: usize| leg.after + (length * nth as i128 / count as i128) as i64;
+        // A watch that is slower than the latest to finish keeps less than the others get.
+        let kept = speed.map_or(1.0, |it| (it / self.finishing_speed).min(1.0));
+        let length = (leg.through - leg.after) as f64 / (count as f64 - 1.0 + kept);
+        let at = |nth: usize| leg.through - (length * (count - nth) as f64) as i64;
+        let at = |nth: usize| {
+            if nth == 0 {
+                leg.after
+            } else {
+                at(nth).max(leg.after)
+            }
+        };
         for nth in first..count {
             let (after, through) = (at(nth), at(nth + 1));
             if let Some(server) = self.quickest(after, &[], now) {

@@ -291,8 +291,8 @@ async fn changes_that_are_about_to_be_forgotten_come_from_whichever_server_is_we
 }
 
 #[tokio::test(start_paused = true)]
-async fn healthy_servers_get_one_watch_for_each_stretch_and_a_restarted_one_shortens_no_past() {
-    for (firsts, most_watches) in [([0; 3], 12), ([0, 90_000, 0], 40), ([90_000, 0, 0], 40)] {
+async fn healthy_servers_get_a_watch_for_each_half_second_and_a_restarted_one_shortens_no_past() {
+    for (firsts, most_watches) in [([0; 3], 27), ([0, 90_000, 0], 40), ([90_000, 0, 0], 40)] {
         let servers = firsts.map(|first| Full::new(first, 50));
         let replayer = Replayer::new(servers.clone().map(|it| it as _).into());
         let replayed = replayer.replay(10_000, HEAD, usize::MAX).await;
@@ -377,13 +377,16 @@ async fn saturated_servers_get_their_watches_side_by_side() {
 
 #[tokio::test(start_paused = true)]
 async fn a_replay_that_cannot_reach_far_enough_is_abandoned_at_the_first_refusals() {
-    let (servers, began) = ([(); 3].map(|()| Full::new(50_000, 50)), Instant::now());
+    let (servers, began) = ([(); 3].map(|()| Full::new(50_000, 300)), Instant::now());
     let replayer = Replayer {
-        useless_above: 20_000,
-        ..Replayer::new(servers.map(|it| it as _).into())
+        is_useless_above: Arc::new(|floor| floor > 20_000),
+        is_doubtful: true,
+        changes_per_revision: 1.0,
+        ..Replayer::new(servers.clone().map(|it| it as _).into())
     };
     let replayed = replayer.replay(10_000, HEAD, usize::MAX).await;
     assert_eq!((replayed.floor, replayed.changes.len()), (HEAD, 0));
-    assert!((50_000..51_000).contains(&replayed.abandoned_at.unwrap()));
-    assert!(began.elapsed() < Duration::from_millis(200));
+    assert_eq!(servers.map(|it| *it.watches.lock()), [1; 3]);
+    assert!((50_000..52_000).contains(&replayed.abandoned_at.unwrap()));
+    assert!(began.elapsed() < Duration::from_millis(400));
 }

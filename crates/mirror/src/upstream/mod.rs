@@ -25,7 +25,7 @@ mod versions;
 mod watch;
 
 pub use backfill::{Backfill, Found, Past};
-pub use etcd_past::{MAX_REVISIONS, PastReader};
+pub use etcd_past::{MAX_GAP_DISTANCE, MAX_REVISIONS, PastReader};
 pub use feed::{Batch, Compacted};
 pub use intake::intake;
 pub use members::{Answer, Followed, Members, Server, ServerId};

@@ -4,15 +4,20 @@
 //! kinds have a [note](super::comparison), which says when the outage began. See journal/one-replay.md.
 
 use tidemark_history::Revision;
+use tidemark_mirror::MAX_REVISIONS;
 use tokio::time::timeout;
 
 use super::comparison::Comparison;
-use super::past::{Linked, Past, REPLAYED_OUTAGES, Sources, Witness, with_margin};
+use super::past::{Linked, Past, Sources, Witness, with_margin};
 use super::peers::{STORE_PATIENCE, Whom};
 use crate::gateway::own_keys::read;
 
+/// In revisions.
+const SHORTEST_OUTAGE: i64 = 20_000;
+
 pub enum Early {
-    FromPeer(Past),
+    /// It needs nothing more.
+    Ready(Past),
     Replayed(Linked),
 }
 
@@ -30,30 +35,36 @@ pub async fn replay_early(
     // Nothing but the length of the replay rests on it, so a note of any scope will do.
     let note: Comparison = serde_json::from_slice(&note.value).ok()?;
     let began = Revision(note.revision);
-    let is_replayed =
-        REPLAYED_OUTAGES.contains(&(through.0 - began.0)) && !mirror.past_reader(began).is_near();
-    is_replayed.then_some(())?;
+    // etcd names a short past. And a quiet kind's note can be of any age.
+    let is_replayed = through.0 - began.0 >= SHORTEST_OUTAGE
+        && (sources.is_busy_since(began) || through.0 - began.0 < MAX_REVISIONS);
+    let is_near = || mirror.past_reader(began).is_near() && mirror.oldest() <= began;
+    (is_replayed && !is_near()).then_some(())?;
     let after = (note.oldest_bookmark).map_or(with_margin(began, through, true), Revision);
     let after = after.min(began);
     for whom in [Whom::Running, Whom::Reader] {
         if let Some(peers) = &sources.peers
             && let Some(past) = peers.past(whom, [after, after, through], max_bytes).await
         {
-            return Some(Early::FromPeer(past));
+            return Some(Early::Ready(past));
         }
     }
     let resource = sources.admitter.collection().resource();
     tracing::debug!(resource, %after, %through, "replaying early");
-    let apiservers = sources.all_apiservers(through);
+    let apiservers = sources.all_apiservers(began, through);
     let replaying = sources.replay(apiservers, after, through, max_bytes);
-    replaying.await.map(Early::Replayed)
+    Some(replaying.await.map_or_else(Early::Ready, Early::Replayed))
 }
 
 /// Its outcome for a history that has begun.
 pub async fn finish(sources: Sources, early: impl Future<Output = Option<Early>>) -> Past {
     match early.await {
         None => Past::Unanswered,
-        Some(Early::FromPeer(past)) => past,
+        Some(Early::Ready(Past::Lost { below, .. })) => Past::Lost {
+            below,
+            is_since_note: true,
+        },
+        Some(Early::Ready(past)) => past,
         Some(Early::Replayed(Linked {
             floor,
             events,

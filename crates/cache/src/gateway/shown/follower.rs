@@ -84,8 +84,10 @@ struct Follower {
     comparisons: Option<Comparisons>,
     /// The latest offer's count of objects, and whether that list was being put off.
     offered: Option<(u64, bool)>,
-    /// Cancelled once the past has been found to need so many fetches that it waits for the list.
+    /// Cancelled once the past is lost, or needs so many fetches that it waits for the list.
     list_delay: CancellationToken,
+    /// Whether too much has been written since the note, and forgotten, for that to spare the list.
+    is_note_outdated: bool,
     /// Where the history began.
     start: Revision,
     /// The attempt to do without the list, which answers or drops the offer of that.
@@ -281,6 +283,7 @@ pub async fn follow(
         comparisons,
         offered: None,
         list_delay,
+        is_note_outdated: false,
         start,
         recalling: None,
         replays_from: forgotten_below,
@@ -471,6 +474,7 @@ impl Follower {
     fn spare_list(&mut self, offer: ListOffer) -> BoxFuture<'static, Option<Listed>> {
         self.offered = Some((offer.objects, offer.is_put_off));
         let note = (self.comparisons.as_mut().filter(|_| offer.is_put_off)).map(Comparisons::begin);
+        let note = note.filter(|_| !self.is_note_outdated);
         let (shown, sources, start) = (self.shown.clone(), self.sources.clone(), self.start);
         // A later list is there to check what the history holds against another kube-apiserver.
         let peers = (sources.peers.clone()).filter(|_| !self.matcher.draft().has_state);
@@ -532,6 +536,20 @@ impl Follower {
             }
             Past::Remembered { floor, revisions } => {
                 self.matcher.note_compacted_past(floor, &revisions)
+            }
+            Past::Lost {
+                below,
+                is_since_note,
+            } => {
+                let resource = self.sources.admitter.collection().resource();
+                tracing::info!(resource, %below, "kube-apiserver has forgotten too many changes, so older watches list again");
+                self.matcher.limit_past(below, Expiry::SparingEtcd);
+                self.forgotten_below = self.forgotten_below.max(below);
+                self.is_note_outdated |= is_since_note;
+                // The watchers are about to ask for it.
+                self.list_delay.cancel();
+                let is_put_off = self.offered.is_some_and(|(_, is_put_off)| is_put_off);
+                self.recalling.take_if(|_| is_since_note && is_put_off);
             }
             Past::Forgotten(below) => self.forgotten_below = self.forgotten_below.max(below),
             // Nor does it help that the kind was quiet. kube-apiserver vouches for that from the very
@@ -610,7 +628,10 @@ impl Follower {
             let wanted = self.shown.wanted_past.lock().take();
             self.looking_back = wanted.and_then(|wanted| self.look_back(wanted));
         }
+        let may_be_spared =
+            self.recalling.is_some() && self.offered.is_some_and(|(_, is_put_off)| is_put_off);
         let awaits_list = !self.matcher.draft().has_state
+            && !may_be_spared
             && self.loss.is_none()
             && self.list_delay.is_cancelled();
         let is_past_long = self.matcher.backlog().1 > LONG_PAST_EVENTS && !awaits_list;

@@ -4,7 +4,6 @@
 //! kube-apiserver replays it, and etcd names only what that has forgotten. [Other caches](super::peers)
 //! are asked before either.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,7 +15,7 @@ use tidemark_gateway::{
     Archive, LongPast, Replay, Replayed, Replayer, Unfetched, Version, WatchCache, replay,
 };
 use tidemark_history::{Key, KeyRange, Revision, Topic};
-use tidemark_mirror::{Event, Index, Mirror, Record};
+use tidemark_mirror::{Event, Index, MAX_GAP_DISTANCE, MAX_REVISIONS, Mirror, Record};
 use tidemark_net::threads::run_pooled;
 use tokio::time::Instant;
 
@@ -37,15 +36,15 @@ const WORTH_A_NOTE: usize = 32;
 /// A kind's share of the store's changes is judged by so many of the latest revisions.
 const SAMPLE_REVISIONS: i64 = 1000;
 /// Each event of a gap costs a fetch. With more, the readers would wait longer than their lists take.
-const MAX_GAP_REVISIONS: usize = 30_000;
+const MAX_GAP_REVISIONS: usize = 16_384;
+/// The same for the events from before kube-apiserver's start. They cost etcd no pass of their own.
+const MAX_FORGOTTEN_EVENTS: usize = 25_600;
 /// A reader that is a little further back would otherwise cost etcd another pass.
 const GAP_MARGIN_REVISIONS: i64 = 1000;
 /// After more in a row the gap counts as lost, since only "too old" makes a client list again.
 pub(super) const MAX_FAILED_GAPS: u32 = 6;
 /// Each attempt costs etcd a pass over all later revisions.
 const PAUSE_AFTER_FAILED_GAP: Duration = Duration::from_secs(2);
-/// In revisions. etcd names a shorter past for each client, and nobody a longer one.
-pub const REPLAYED_OUTAGES: Range<i64> = 20_000..130_000;
 
 /// What was found out about the revisions after `floor`.
 pub enum Past {
@@ -61,6 +60,12 @@ pub enum Past {
     Remembered {
         floor: Revision,
         revisions: Vec<Revision>,
+    },
+    /// So many changes after any revision `below` this one are forgotten that the watchers are better off listing.
+    Lost {
+        below: Revision,
+        /// Whether those are the changes since the kind's note, which then cannot spare the list.
+        is_since_note: bool,
     },
     /// Nothing can be learnt from below this revision.
     Forgotten(Revision),
@@ -207,7 +212,7 @@ impl Sources {
                 let (shown, is_unanswered) = self.show(&events, max_bytes).await;
                 // Their fetches would keep the readers waiting for minutes, and a list takes seconds.
                 let forgotten = events.len().saturating_sub(shown.raw.len());
-                if forgotten > WATCH_CACHE_EVENTS / 2 {
+                if forgotten > MAX_FORGOTTEN_EVENTS {
                     if is_unanswered {
                         return Past::Unanswered;
                     }
@@ -218,21 +223,21 @@ impl Sources {
             }
             Witness::ApiServer => {
                 // A watch costs kube-apiserver the whole distance to the present.
-                let cost = self.likely_events(self.mirror.probed_revision().0 - wanted.0);
+                let cost = self.events_since(wanted);
                 if cost >= WORTH_A_CLAIM as i64
                     && let Some(past) = from_peers(Whom::Reader).await
                 {
                     return past;
                 }
                 let source = match cost > CHEAP_REPLAY_EVENTS {
-                    true => self.all_apiservers(through),
+                    true => self.all_apiservers(wanted, through),
                     false => Replayer::new(vec![self.archive.clone()]),
                 };
                 let is_busy = self.likely_events(through.0 - wanted.0) > CHEAP_REPLAY_EVENTS;
                 let after = with_margin(wanted, through, is_busy).max(lowest);
-                let Some(linked) = self.replay(source, after, through, max_bytes).await else {
-                    tokio::time::sleep(RETRY).await;
-                    return Past::Unanswered;
+                let linked = match self.replay(source, after, through, max_bytes).await {
+                    Ok(linked) => linked,
+                    Err(past) => return past,
                 };
                 asked = linked.is_exhausted.then_some(after);
                 (linked.floor, linked.events, linked.shown)
@@ -332,8 +337,9 @@ impl Sources {
         }
     }
 
-    /// The followed kube-apiserver, and those that show the kind alike, for a replay up to `through`.
-    pub fn all_apiservers(&self, through: Revision) -> Replayer {
+    /// The followed kube-apiserver, and those that show the kind alike, for a replay up to `through`. That
+    /// is abandoned if it would leave a watcher at `wanted` too much to be fetched.
+    pub fn all_apiservers(&self, wanted: Revision, through: Revision) -> Replayer {
         let (mirror, keys) = (self.mirror.clone(), self.keys.clone());
         let is_urgent = move |after| {
             // Up to `through`, every revision is taken to be one of this kind's.
@@ -347,37 +353,78 @@ impl Sources {
                 && older + newer() as i64 > URGENT_EVENTS
         };
         let all = self.long_past.as_ref().map(LongPast::apiservers);
+        let (sources, events) = (self.clone(), self.events_since(wanted));
+        let is_useless_above = move |floor| {
+            events > CHEAP_REPLAY_EVENTS && wanted < sources.lowest_worth_fetching(Revision(floor))
+        };
         Replayer {
             is_urgent: Arc::new(is_urgent),
+            is_useless_above: Arc::new(is_useless_above),
+            is_doubtful: events > (WATCH_CACHE_EVENTS + MAX_GAP_REVISIONS) as i64,
             changes_per_revision: self.likely_events(SAMPLE_REVISIONS) as f64
                 / SAMPLE_REVISIONS as f64,
             ..Replayer::new(all.unwrap_or_else(|| vec![self.archive.clone()]))
         }
     }
 
-    /// The events after `after` by the word of `source`, or the newest of them. `None` if the store does not answer.
+    /// How far etcd and fetches may extend a past of which kube-apiserver remembers what is after `floor`.
+    fn lowest_worth_fetching(&self, floor: Revision) -> Revision {
+        let is_full = self.events_since(floor) > WATCH_CACHE_EVENTS as i64 / 2;
+        let (revisions, distance) = match is_full {
+            true => (MAX_GAP_REVISIONS as i64, MAX_GAP_DISTANCE),
+            false => {
+                let sampled = self.likely_events(SAMPLE_REVISIONS).max(1);
+                (
+                    MAX_FORGOTTEN_EVENTS as i64 * SAMPLE_REVISIONS / sampled,
+                    MAX_REVISIONS,
+                )
+            }
+        };
+        let nearest = self.mirror.probed_revision() - distance;
+        (floor - revisions).max(nearest).min(floor)
+    }
+
+    /// Whether the kind has probably changed too often since `revision` for one watch to replay that.
+    pub fn is_busy_since(&self, revision: Revision) -> bool {
+        self.events_since(revision) > CHEAP_REPLAY_EVENTS
+    }
+
+    fn events_since(&self, revision: Revision) -> i64 {
+        self.likely_events(self.mirror.probed_revision().0 - revision.0)
+    }
+
+    /// The events after `after` by the word of `source`, or the newest of them. Otherwise, why there are none.
     pub async fn replay(
         &self,
         source: Replayer,
         after: Revision,
         through: Revision,
         max_bytes: usize,
-    ) -> Option<Linked> {
+    ) -> Result<Linked, Past> {
         let (mirror, admitter) = (&self.mirror, &self.admitter);
         let (mut replay, read) =
             replay_and_read(mirror, admitter, source, (after, through), max_bytes).await;
         let resource = admitter.collection().resource();
-        tracing::debug!(resource, replay.floor, %through, "replayed");
+        tracing::debug!(resource, replay.floor, replay.abandoned_at, %through, "replayed");
+        if let Some(floor) = replay.abandoned_at {
+            return Err(Past::Lost {
+                below: self.lowest_worth_fetching(Revision(floor)),
+                is_since_note: false,
+            });
+        }
         let (replayed_from, is_unanswered) = (Revision(replay.floor), replay.is_unanswered);
         let before_hole = std::mem::take(&mut replay.before_hole);
-        let (floor, events, mut shown) = self.link(replay, read, through).await?;
+        let Some((floor, events, mut shown)) = self.link(replay, read, through).await else {
+            tokio::time::sleep(RETRY).await;
+            return Err(Past::Unanswered);
+        };
         // If etcd names those changes, they need no fetch.
         if floor == replayed_from && self.is_shown_by_watches {
             shown
                 .raw
                 .extend(before_hole.into_iter().map(|it| it.version));
         }
-        Some(Linked {
+        Ok(Linked {
             floor,
             events,
             shown,
