@@ -16,7 +16,7 @@ histories that it takes on. So trust is given to a *run*: a process, and that co
 | It names the same run of its cluster as a trusted run did | A member takes that id only once it has caught up, and only if half of the voters have it at that time, or if it ran when the id was made. So one of those has each write that was confirmed under that id |
 | It has the cache's latest events, and at the cache's revision every key, revision and value of its state | The feed then goes on from a state that this history really had |
 
-A run that has one history need not have had all of the cache's: it [may have lagged](bugs/lagging_member_vouches_for_rollback.md). So in the first two cases a member of etcd also replays the latest events, once in each term.
+A run that has one history need not have had all of the cache's: it [may have lagged](bugs/lagging_member_vouches_for_rollback.md). So in the first two cases a member of etcd also [shows the latest events](bugs/lagging_member_vouches_for_copied_write.md) after an election, a move of the feed or a silence.
 
 "One cluster" is the identity, for our store. An etcd that splits off can keep that, so it must also list at least half of the known members. A cache in front of etcd is asked for that list too.
 

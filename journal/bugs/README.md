@@ -131,6 +131,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Wrong answer
 
 - [A lagging member of etcd vouches for a rollback of the others](lagging_member_vouches_for_rollback.md)
+- [A lagging member still vouched for a rollback that no replay showed](lagging_member_vouches_for_copied_write.md)
 - [A restart made a cache forget that it had served a peer's wrong copy](restart_forgets_wrong_peer_copy.md)
 - [A wrong value went from cache to cache](wrong_peer_value_stays.md)
 - [A cache that had lost its right to write could still give copies](former_cache_poses_as_peer.md)

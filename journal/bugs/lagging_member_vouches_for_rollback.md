@@ -17,7 +17,4 @@ Terms are compared for each connection, since older disks can reach a term for t
 **Cost.** One short watch from the past for each member and election, and no comparison of the state. The first probe after an election waits for it, and etcd serves such watches every 100 ms.
 Over 40 moves of the leader, with writes and compactions, the slowest list of each took 170 ms at the median, against 15 ms before (unoptimized builds, a busy machine). None raised an alarm.
 
-**What it does not catch,** by reading:
-
-- A loss whose events etcd has compacted, or that lie over 20,000 revisions back, when the cache next asks.
-- A feed that is on the lagging member when the others go, and brings more than 64 of the new history's events before any probe is answered.
+That first fix [missed five cases](lagging_member_vouches_for_copied_write.md).

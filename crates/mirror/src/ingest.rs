@@ -111,7 +111,7 @@ struct Ingest<'a> {
     is_open: bool,
     /// The feed has come to a change of that record which the mirror cannot go on under.
     is_redefined: bool,
-    /// A copy that this cache or another has taken from other caches differs from the store.
+    /// The copy of this cache or of another differs from the store.
     is_wrong: bool,
     /// Every change up to here has been taken from the feed.
     through: Revision,
@@ -119,7 +119,7 @@ struct Ingest<'a> {
     refill: Option<Refill>,
     /// The finished copy, until the next step publishes it.
     copy: Option<Copy>,
-    /// The check of a copy from other caches, while it is under way.
+    /// The check of the copy, while it is under way.
     audit: Option<AbortOnDropHandle<bool>>,
     /// Completes if the check of another cache fails.
     wrong_copy_elsewhere: BoxFuture<'static, ()>,
@@ -263,7 +263,7 @@ impl<'a> Ingest<'a> {
                 }
                 () = &mut self.wrong_copy_elsewhere => {
                     tracing::error!(
-                        "another cache has found that its copy from other caches differs from etcd, and that may have come from this one; copying etcd, and watchers must list again"
+                        "another cache has found that its copy differs from etcd, and that may have come from this one; copying etcd, and watchers must list again"
                     );
                     return self.reject_copy(false).await;
                 }
@@ -344,9 +344,9 @@ impl<'a> Ingest<'a> {
         (copy.index.era, copy.index.may_put_off) = (self.start.era, true);
         (self.phase, self.refill) = (course.phase, None);
         self.upstream.metrics.refills.inc();
-        if let Some(taken) = copy.from_peers.take() {
+        if let Some(unchecked) = copy.unchecked.take() {
             let (upstream, took) = (self.upstream.clone(), self.began.elapsed());
-            let checking = audit_copy(upstream, self.start, taken, self.through, took);
+            let checking = audit_copy(upstream, self.start, unchecked, self.through, took);
             self.audit = Some(AbortOnDropHandle::new(tokio::spawn(checking)));
         }
         let (objects, bytes) = (copy.state.records().len(), copy.state.bytes());

@@ -15,7 +15,7 @@ use tonic::transport::Channel;
 
 use super::catch_up::{catch_up, is_far_behind, is_too_far_behind};
 use super::lag::{Lag, Step};
-use super::members::Member;
+use super::members::{Member, ShutOut};
 use super::replaced::ReplacedVersions;
 use super::retry::{Failures, Patience, doubled};
 use super::watch::{Update, Watch, WatchOptions};
@@ -88,6 +88,7 @@ pub fn feed<'a>(
                 }
                 Ok(Err(compacted)) => yield Err(compacted),
                 Err(end) if end.is::<Superseded>() => {}
+                Err(end) if end.is::<ShutOut>() && upstream.is_etcd(feed.member) => feed.leave_connection(),
                 Err(failure) => feed.move_on(&failure).await,
             }
         }
@@ -231,14 +232,12 @@ impl Feed<'_> {
         let opened = async {
             let channel = match self.channel.take() {
                 Some(channel) => channel,
-                None => loop {
-                    self.fences = upstream.members.recent.lock().fences;
-                    let connecting = upstream.connect(self.member, start.era, patience);
-                    let channel = connecting.await?;
-                    if upstream.members.recent.lock().fences == self.fences {
-                        break channel;
-                    }
-                },
+                None => {
+                    let channel;
+                    (channel, self.fences) =
+                        (upstream.connect_feed(self.member, start.era, patience)).await?;
+                    channel
+                }
             };
             self.channel = Some(channel.clone());
             if !upstream.settings.edge {
@@ -401,11 +400,17 @@ impl Feed<'_> {
         }
     }
 
+    fn leave_connection(&mut self) {
+        if self.channel.take().is_some() {
+            self.upstream.members.recent.lock().note_feed_left();
+        }
+    }
+
     async fn move_on(&mut self, failure: &anyhow::Error) {
         (self.failures).note("follow the store", &self.member.address(), failure);
         self.member.note_failure(failure);
         self.upstream.metrics.feed_moves.inc();
-        self.channel = None;
+        self.leave_connection();
         // Only a second failure in a row suggests that the next member may be down too.
         if self.failures.count() > 1 {
             sleep(RETRY_PAUSE).await;

@@ -19,6 +19,7 @@ mod etcd_rights;
 mod http_api;
 mod imitations;
 mod input;
+mod lagging_etcd;
 mod lagging_upstream;
 mod late_answers;
 mod limits;

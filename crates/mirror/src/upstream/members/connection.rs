@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout};
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 
+use super::rollback::Checked;
 use super::roster::Roster;
 use super::sentinel::Sentinel;
 use super::version::check_version;
@@ -59,8 +60,10 @@ pub struct Connection {
     pub greeted: ProbeResponse,
     /// The mirror's era and the server's run, when a probe on it was last trusted.
     pub trusted_at: Mutex<Option<(Era, Run)>>,
-    /// That era, and the Raft term in that answer.
-    pub trusted_in_term: Mutex<Option<(Era, u64)>>,
+    /// What that probe has shown.
+    pub checked: Mutex<Option<Checked>>,
+    /// That of etcd when it was greeted, or zero.
+    pub first_revision: Revision,
     /// The same as `trusted_at`, when its contents were found to differ from the mirror's.
     pub differed_at: Mutex<Option<(Era, Run)>>,
     /// Whether it was last trusted for its timelines, and not for its run.
@@ -116,7 +119,8 @@ impl Connection {
             serial: connections.fetch_add(1, SeqCst) + 1,
             greeted,
             trusted_at: Mutex::default(),
-            trusted_in_term: Mutex::default(),
+            checked: Mutex::default(),
+            first_revision: Revision(sentinel.as_ref().map_or(0, |it| it.first_revision)),
             differed_at: Mutex::default(),
             has_timelines: false.into(),
             patience: Mutex::new(patience),

@@ -86,28 +86,65 @@ pub async fn compare_events(
     if options.is_etcd {
         own.retain(|event| event.revision >= reached - MAX_ETCD_REPLAY_REVISIONS);
     }
-    'reopen: while let Some(first) = own.first().map(|event| event.revision) {
-        let mut watch = Watch::open(channel.clone(), options.clone(), first - 1).await?;
-        let mut replayed = Vec::new();
-        loop {
-            match watch.next_or_progress().await? {
-                Update::Compacted(oldest) => {
-                    // etcd's compaction takes the deletions of its own revision away.
-                    own.retain(|event| event.revision > oldest.max(first));
-                    continue 'reopen;
-                }
-                Update::Fragment => {}
-                Update::Events { events, through } => {
-                    let digests = (events.iter()).map(|it| Digest::from(Entry::from(&it.version)));
-                    replayed.extend(digests.filter(|event| event.revision <= recent.through));
-                    if through >= recent.through {
-                        return Ok(judge(&own, &replayed));
-                    }
+    while let Some(first) = own.first().map(|event| event.revision) {
+        match replay(channel, options.clone(), first - 1, recent.through).await? {
+            Ok(replayed) => return Ok(judge(&own, &replayed)),
+            // etcd's compaction takes the deletions of its own revision away.
+            Err(oldest) => own.retain(|event| event.revision > oldest.max(first)),
+        }
+    }
+    Ok(Verdict::Unknown)
+}
+
+/// For an etcd that is known to have the mirror's history up to `shared`. If the mirror has had no event
+/// since, the server must have none either.
+pub async fn compare_quiet_end(
+    channel: &Channel,
+    options: WatchOptions,
+    recent: &RecentEvents,
+    shared: Revision,
+    reached: Revision,
+) -> anyhow::Result<Verdict> {
+    if shared >= recent.through {
+        return Ok(Verdict::Same);
+    } else if shared
+        < recent
+            .quiet_after()
+            .max(reached - MAX_ETCD_REPLAY_REVISIONS)
+    {
+        return Ok(Verdict::Unknown);
+    }
+    Ok(
+        match replay(channel, options, shared, recent.through).await? {
+            Ok(replayed) if replayed.is_empty() => Verdict::Same,
+            Ok(_) => Verdict::Differs,
+            Err(_) => Verdict::Unknown,
+        },
+    )
+}
+
+/// The server's events after `after` and up to `last`, or the revision of its compaction.
+async fn replay(
+    channel: &Channel,
+    options: WatchOptions,
+    after: Revision,
+    last: Revision,
+) -> anyhow::Result<Result<Vec<Digest>, Revision>> {
+    let mut watch = Watch::open(channel.clone(), options, after).await?;
+    let mut replayed = Vec::new();
+    loop {
+        match watch.next_or_progress().await? {
+            Update::Compacted(oldest) => return Ok(Err(oldest)),
+            Update::Fragment => {}
+            Update::Events { events, through } => {
+                let digests = (events.iter()).map(|it| Digest::from(Entry::from(&it.version)));
+                replayed.extend(digests.filter(|event| event.revision <= last));
+                if through >= last {
+                    return Ok(Ok(replayed));
                 }
             }
         }
     }
-    Ok(Verdict::Unknown)
 }
 
 fn judge(own: &[Digest], replayed: &[Digest]) -> Verdict {

@@ -17,6 +17,7 @@ use tonic::transport::Channel;
 
 use super::connection::{Connection, Run, explain, is_broken};
 use super::learning::Place;
+use super::rollback::Checked;
 use super::trust::Candidate;
 use super::version::check_version;
 use crate::Era;
@@ -40,7 +41,10 @@ pub struct Answer {
     pub member_id: u64,
     /// The member's Raft term.
     pub term: u64,
+    /// How often the feed had left a member when the probe was sent.
+    pub feeds_left: u64,
     pub run: Run,
+    pub asked: Instant,
     pub round_trip: Duration,
     /// Whether the history is known, or has to be assumed, to be another under the same identity.
     pub is_replaced: bool,
@@ -202,7 +206,7 @@ impl Member {
     pub(super) fn trust(&self, connection: &Arc<Connection>, era: Era, answer: Answer) {
         self.trusted_run.store(answer.run.id, Relaxed);
         *connection.trusted_at.lock() = Some((era, answer.run));
-        *connection.trusted_in_term.lock() = Some((era, answer.term));
+        *connection.checked.lock() = Some(Checked::of(era, answer));
         *self.last_trusted.lock() = Some(connection.clone());
         self.has_diverged.store(false, Relaxed);
         self.note_seat(connection, answer.member_id);
@@ -408,7 +412,9 @@ impl Member {
                 is_cache,
                 member_id: header.member_id,
                 term: header.raft_term,
+                feeds_left: 0,
                 run,
+                asked: sent,
                 round_trip,
                 is_replaced: false,
             };

@@ -176,7 +176,9 @@ impl Members {
         let timeline = followed.read(Timelines::id_to_probe).unwrap_or_default();
         let reply = async {
             let probing = member.probe(&self.keys, probe.applied, timeline, is_survey);
-            let (answer, timelines, connection) = probing.await?;
+            let feeds_left = self.recent.lock().feeds_left;
+            let (mut answer, timelines, connection) = probing.await?;
+            answer.feeds_left = feeds_left;
             let is_new = (connection.trusted_at.lock()).is_none_or(|(_, run)| run != answer.run);
             if is_new && answer.run.id != 0 && timelines.is_none() && !followed.has_timelines() {
                 connection.check_one_run().await?;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use tidemark_history::Revision;
 
+use super::connection::Connection;
 use crate::Era;
 use crate::index::Record;
 use crate::upstream::Batch;
@@ -33,7 +34,18 @@ pub struct RecentEvents {
     pub uncompared_through: Revision,
     /// Where the feed began.
     began_after: Revision,
+    /// The Raft term in which the feed's member last showed that it has all of this.
+    pub(super) feed_term: Option<u64>,
+    /// A connection to the run from which the feed last read. That run has all of this.
+    pub(super) feed_member: Option<Arc<Connection>>,
+    /// How often the feed has left a member. It outlasts the era.
+    pub(super) feeds_left: u64,
 }
+
+/// A stream was open when the history came into doubt.
+#[derive(Debug, thiserror::Error)]
+#[error("the history has been in doubt")]
+pub struct ShutOut;
 
 impl RecentEvents {
     /// Forgets everything, for a feed that begins after `through`.
@@ -43,6 +55,7 @@ impl RecentEvents {
             through,
             began_after: through,
             fences: self.fences + 1,
+            feeds_left: self.feeds_left,
             ..Self::default()
         };
     }
@@ -52,6 +65,24 @@ impl RecentEvents {
         (self.era == era).then(|| self.began_after.max(self.uncompared_through))
     }
 
+    /// Every event after this revision would be among the latest.
+    pub(super) fn quiet_after(&self) -> Revision {
+        (self.events.back()).map_or(self.began_after, |it| it.mod_revision)
+    }
+
+    /// Shuts the feed's stream out if it `is_suspect`, by its term. Its member may have gone, and lost
+    /// events may still be on their way.
+    pub(super) fn shut_out_feed(&mut self, is_suspect: impl FnOnce(u64) -> bool) {
+        if self.feed_term.take_if(|it| is_suspect(*it)).is_some() {
+            self.fences += 1;
+        }
+    }
+
+    /// Call before the feed opens a stream on another connection.
+    pub fn note_feed_left(&mut self) {
+        (self.feed_term, self.feeds_left) = (None, self.feeds_left + 1);
+    }
+
     /// The mean size of the latest events, or zero.
     pub fn mean_event_bytes(&self) -> usize {
         self.bytes / self.events.len().max(1)
@@ -59,7 +90,7 @@ impl RecentEvents {
 
     /// Fails if a stream that was opened after that many `fences` has been shut out since.
     pub fn check_fences(&self, fences: u64) -> anyhow::Result<()> {
-        ensure!(fences == self.fences, "the history has been in doubt");
+        ensure!(fences == self.fences, ShutOut);
         Ok(())
     }
 

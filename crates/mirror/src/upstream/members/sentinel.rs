@@ -25,6 +25,8 @@ pub struct Sentinel {
     last_request: Instant,
     /// The member that holds the watch, or zero. The watch says nothing about any other.
     member_id: u64,
+    /// How far that member had come when the watch was created.
+    pub first_revision: i64,
 }
 
 impl Sentinel {
@@ -49,6 +51,7 @@ impl Sentinel {
             responses,
             last_request: Instant::now(),
             member_id: header.member_id,
+            first_revision: header.revision,
         })
     }
 

@@ -6,11 +6,12 @@
 //! are down, so one run of a server has one history. A run is trusted if a trusted one answers a probe
 //! after it was seen. Otherwise it must show that it has all that the mirror holds. A single member of
 //! etcd can also split off while the others run, and keep its identity, so it must also list the
-//! cluster's members. After an election even a trusted run must show the mirror's latest events, since it may
-//! have lagged while the others lost them. journal/trust.md has the argument.
+//! cluster's members. Even a trusted run may have lagged while the others lost writes: see
+//! [`super::rollback`]. journal/trust.md has the argument.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use futures::StreamExt;
@@ -74,7 +75,7 @@ pub enum MissingTimelines {
 
 /// What the runs that were trusted before say now.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Trusted {
+pub(super) enum Trusted {
     /// One of them still serves the mirror's history.
     Vouch,
     /// None does, but one may yet.
@@ -86,6 +87,11 @@ impl Members {
     /// The serial number of the latest connection. Read it before a probe is sent.
     pub fn latest_connection(&self) -> u64 {
         self.connections.load(SeqCst)
+    }
+
+    /// The serial number of a connection that is made now. Only a probe that begins later vouches for it.
+    pub(super) fn next_serial(&self) -> u64 {
+        self.connections.fetch_add(1, SeqCst) + 1
     }
 
     /// Notes that a probe which was sent after connection `through` was made has found `era`.
@@ -218,23 +224,31 @@ impl Members {
         if answer.revision < probe.known || *connection.differed_at.lock() == this_run {
             return self.has_gone_back(member, connection, probe, answer);
         }
-        let unless_rolled_back = || self.has_recent_events(member, connection, probe, answer);
-        if *connection.trusted_at.lock() == this_run {
-            return unless_rolled_back().await;
+        let is_trusted = *connection.trusted_at.lock() == this_run;
+        if !is_trusted {
+            let roster = connection.roster.lock().clone();
+            if self.has_split_off(roster.as_deref()) {
+                return Ok(false);
+            }
+            let mut trusted = self.trusted(probe.era);
+            if answer.run.id != 0 && trusted.any(|(_, run)| run == answer.run) {
+                return Ok(true);
+            }
         }
-        let roster = connection.roster.lock().clone();
-        if self.has_split_off(roster.as_deref()) {
-            return Ok(false);
-        }
-        let mut trusted = self.trusted(probe.era);
-        if answer.run.id != 0 && trusted.any(|(_, run)| run == answer.run) {
-            return Ok(true);
-        }
+        let by_recent_events = async || match self
+            .check_recent_events(connection, probe, answer)
+            .await?
+        {
+            Verdict::Same => Ok(Some(true)),
+            Verdict::Differs => (self.has_gone_back(member, connection, probe, answer)).map(Some),
+            Verdict::Unknown => Ok(None),
+        };
         // It has had another history under this identity, so running beside the others proves nothing.
-        let is_suspect = member.is_stray();
-        let ran_beside = self.is_vouched(connection, probe.era, answer.run);
-        if ran_beside && !is_suspect {
-            return unless_rolled_back().await;
+        let is_suspect = !is_trusted && member.is_stray();
+        let has_kept_running =
+            is_trusted || (!is_suspect && self.is_vouched(connection, probe.era, answer.run));
+        if has_kept_running && let Some(is_same) = by_recent_events().await? {
+            return Ok(is_same);
         }
         let candidate = (!is_suspect).then(|| {
             Arc::new(Candidate {
@@ -250,12 +264,20 @@ impl Members {
         let while_it_waits = candidate.as_ref().map(Arc::downgrade).unwrap_or_default();
         *member.candidate.lock() = while_it_waits.clone();
         // All members would otherwise send their whole state at once.
-        let turn = self.comparing.lock().await;
-        let trusted = self.ask_trusted(probe).await;
+        let mut turn = self.comparing.lock().await;
+        // A member that may have lagged can vouch for nobody.
+        let mut trusted = match has_kept_running {
+            true => Trusted::AreGone,
+            false => ask_runs(self.trusted(probe.era), probe, VOUCH_TIMEOUT).await,
+        };
         if trusted == Trusted::Vouch && !is_suspect {
             drop(turn);
-            return unless_rolled_back().await;
+            if let Some(is_same) = by_recent_events().await? {
+                return Ok(is_same);
+            }
+            (turn, trusted) = (self.comparing.lock().await, Trusted::AreGone);
         }
+        let _turn = turn;
         *self.being_compared.lock() = while_it_waits;
         // Once the pages fill a thin link, a new connection takes seconds.
         if let Some(candidate) = &candidate {
@@ -280,38 +302,6 @@ impl Members {
                 Ok(false)
             }
             Verdict::Unknown => self.doubt().map(|()| true),
-        }
-    }
-
-    /// Whether a member of a cluster that has kept running still has the mirror's latest events. One that
-    /// lagged never had them, and goes on with whatever the others bring if those lose them. That takes
-    /// an election, so each connection is asked once in each term.
-    async fn has_recent_events(
-        &self,
-        member: &Member,
-        connection: &Connection,
-        probe: Probe,
-        answer: Answer,
-    ) -> anyhow::Result<bool> {
-        let is_checked = *connection.trusted_in_term.lock() == Some((probe.era, answer.term));
-        // A cache upstream checks its own.
-        if is_checked || answer.is_cache {
-            return Ok(true);
-        }
-        let recent = self.recent.lock().clone();
-        if recent.era != probe.era {
-            return Ok(true);
-        }
-        let options = WatchOptions {
-            keys: self.keys.clone(),
-            followed: self.followed(),
-            with_previous: false,
-            is_etcd: true,
-        };
-        let replay = compare_events(&connection.channel, options, &recent, answer.revision);
-        match connection.step(replay).await? {
-            Verdict::Differs => self.has_gone_back(member, connection, probe, answer),
-            Verdict::Same | Verdict::Unknown => Ok(true),
         }
     }
 
@@ -371,7 +361,7 @@ impl Members {
 
     /// Each member's connection that was last trusted in `era`, with its run. One may have been given
     /// up only for being slow.
-    fn trusted(&self, era: Era) -> impl Iterator<Item = (Arc<Connection>, Run)> {
+    pub(super) fn trusted(&self, era: Era) -> impl Iterator<Item = (Arc<Connection>, Run)> {
         self.all.iter().filter_map(move |member| {
             let connection = member.last_trusted.lock().clone()?;
             let (_, run) = (*connection.trusted_at.lock()).filter(|it| it.0 == era)?;
@@ -379,36 +369,8 @@ impl Members {
         })
     }
 
-    async fn ask_trusted(&self, probe: Probe) -> Trusted {
-        let asking = self.trusted(probe.era).map(|(connection, run)| async move {
-            match timeout(VOUCH_TIMEOUT, connection.probe(probe.applied)).await {
-                Ok(Ok(answer)) => {
-                    let header = answer.header.unwrap_or_default();
-                    let is_same = header.cluster_id == probe.identity.0
-                        && header.revision >= probe.known.0
-                        && Run::of(&answer) == run;
-                    match is_same {
-                        true => Trusted::Vouch,
-                        false => Trusted::AreGone,
-                    }
-                }
-                Ok(Err(failure)) if is_broken(&failure) => Trusted::AreGone,
-                _ => Trusted::AreSilent,
-            }
-        });
-        let (mut answers, mut outcome) = (FuturesUnordered::from_iter(asking), Trusted::AreGone);
-        while let Some(answer) = answers.next().await {
-            match answer {
-                Trusted::Vouch => return answer,
-                Trusted::AreSilent => outcome = answer,
-                Trusted::AreGone => {}
-            }
-        }
-        outcome
-    }
-
     /// Whether the connection has led to this run since before a probe that was believed.
-    fn is_vouched(&self, connection: &Connection, era: Era, run: Run) -> bool {
+    pub(super) fn is_vouched(&self, connection: &Connection, era: Era, run: Run) -> bool {
         let vouched = *self.vouched.borrow();
         vouched.era == era
             && (vouched.after + 1..=vouched.through).contains(&connection.serial)
@@ -502,6 +464,39 @@ impl Members {
     }
 }
 
+/// Whether any of these runs still answers from the mirror's history.
+pub(super) async fn ask_runs(
+    runs: impl IntoIterator<Item = (Arc<Connection>, Run)>,
+    probe: Probe,
+    patience: Duration,
+) -> Trusted {
+    let asking = runs.into_iter().map(|(connection, run)| async move {
+        match timeout(patience, connection.probe(probe.applied)).await {
+            Ok(Ok(answer)) => {
+                let header = answer.header.unwrap_or_default();
+                let is_same = header.cluster_id == probe.identity.0
+                    && header.revision >= probe.known.0
+                    && Run::of(&answer) == run;
+                match is_same {
+                    true => Trusted::Vouch,
+                    false => Trusted::AreGone,
+                }
+            }
+            Ok(Err(failure)) if is_broken(&failure) => Trusted::AreGone,
+            _ => Trusted::AreSilent,
+        }
+    });
+    let (mut answers, mut outcome) = (FuturesUnordered::from_iter(asking), Trusted::AreGone);
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Trusted::Vouch => return answer,
+            Trusted::AreSilent => outcome = answer,
+            Trusted::AreGone => {}
+        }
+    }
+    outcome
+}
+
 fn vote_of(member: &Member, connection: &Connection, answer: Answer) -> Vote {
     Vote {
         url: connection.url.clone(),
@@ -525,8 +520,7 @@ impl Upstream {
 
     /// Waits until a probe that begins after this call has been believed, whatever the mirror holds.
     pub async fn await_new_probe(&self) {
-        // Such a probe vouches for a connection that is made now.
-        let serial = self.members.connections.fetch_add(1, SeqCst) + 1;
+        let serial = self.members.next_serial();
         let mut vouched = self.members.vouched.subscribe();
         self.proof.request_probe();
         _ = vouched.wait_for(|it| it.through >= serial).await;
@@ -540,6 +534,17 @@ impl Upstream {
         era: Era,
         patience: &mut Patience,
     ) -> anyhow::Result<Channel> {
+        let (channel, serial) = self.dial(member, patience).await?;
+        self.await_vouching(member, era, serial).await?;
+        Ok(channel)
+    }
+
+    /// A new connection that nothing has vouched for yet, and its serial number.
+    pub(super) async fn dial(
+        &self,
+        member: &Member,
+        patience: &mut Patience,
+    ) -> anyhow::Result<(Channel, u64)> {
         // The connection before may still be receiving.
         patience.arrivals = Default::default();
         let connecting = member.connect(patience.arrivals.clone());
@@ -550,12 +555,21 @@ impl Upstream {
             let has_split_off = self.members.has_split_off(roster.as_ref());
             ensure!(!has_split_off, "it has left this cache's cluster");
         }
+        Ok((channel, serial))
+    }
+
+    pub(super) async fn await_vouching(
+        &self,
+        member: &Member,
+        era: Era,
+        serial: u64,
+    ) -> anyhow::Result<()> {
         let mut vouched = self.members.vouched.subscribe();
         self.proof.request_probe();
         _ = vouched
             .wait_for(|vouched| vouched.era == era && vouched.through >= serial)
             .await;
         ensure!(!member.is_stray(), "its history is not this cache's");
-        Ok(channel)
+        Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Checks a copy that has come from other caches against etcd.
+//! Checks a copy against etcd, if it has come from other caches or was read across an election.
 //!
 //! A restart cures a cache whose copy has gone wrong. It would not, if the cache took the same fault
 //! back from another. So all that another cache has held is compared, values too. Of a page that one has
@@ -28,11 +28,10 @@ const MAX_DELAY: Duration = Duration::from_secs(10);
 const REST_FACTOR: u32 = 4;
 const MAX_REST: Duration = Duration::from_millis(200);
 
-/// What a copy has taken from other caches.
+/// What has to be compared of a copy, beside all keys and their revisions.
 #[derive(Default)]
-pub struct Taken {
-    /// The ranges that have come out of their whole copies.
-    pub held: Vec<KeyRange>,
+pub struct Unchecked {
+    pub with_values: Vec<KeyRange>,
 }
 
 /// Whether the mirror's state agrees with etcd's. It waits for the copy to be
@@ -40,7 +39,7 @@ pub struct Taken {
 pub async fn audit_copy(
     upstream: Arc<Upstream>,
     start: Probed,
-    taken: Taken,
+    unchecked: Unchecked,
     copied_at: Revision,
     copy_took: Duration,
 ) -> bool {
@@ -55,7 +54,7 @@ pub async fn audit_copy(
         upstream.keys().clone(),
     );
     for keys in threads::run_pooled(async move { pages_of(&state, keys) }).await {
-        let with_values = taken.held.iter().any(|it| it.overlaps(&keys));
+        let with_values = unchecked.with_values.iter().any(|it| it.overlaps(&keys));
         let began = Instant::now();
         loop {
             match compare(&mut source, &keys, with_values).await {
@@ -63,7 +62,7 @@ pub async fn audit_copy(
                 Ok(Some(key)) => {
                     tracing::error!(
                         key = %key.escape_ascii(),
-                        "the copy that other caches sent differs from etcd; all caches now copy etcd, and their watchers must list again"
+                        "this cache's copy differs from etcd; all caches now copy etcd, and their watchers must list again"
                     );
                     return false;
                 }
@@ -72,7 +71,7 @@ pub async fn audit_copy(
         }
         sleep(MAX_REST.min(began.elapsed() * REST_FACTOR)).await;
     }
-    tracing::info!("the copy that other caches sent agrees with etcd");
+    tracing::info!("this cache's copy agrees with etcd");
     true
 }
 

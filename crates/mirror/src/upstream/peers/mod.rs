@@ -26,7 +26,7 @@ use tidemark_net::Dialer;
 use tidemark_proto::tidemark::v1::Offer;
 use tokio_util::sync::CancellationToken;
 
-pub use self::audit::{Taken, audit_copy};
+pub use self::audit::{Unchecked, audit_copy};
 pub use self::give::SHARING_PATH;
 use self::offers::Offers;
 pub use self::offers::keep_offered;

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use super::credential::rank_of;
 use super::link::{Answer, Link, has_lost_store};
 use super::wire::Kind;
-use super::{Contact, PeerPort, Taken, wire};
+use super::{Contact, PeerPort, Unchecked, wire};
 use crate::Peers;
 use crate::cuts::LARGE_STORE_BYTES;
 use crate::upstream::refill::{Attempt, Kept, Ledger, Piece, Provider, Rank, Reader};
@@ -45,7 +45,7 @@ pub struct Taking {
     transfer: OnceLock<Transfer>,
     /// Of each cache that has sent keys. The revision is that of its newest piece.
     givers: Mutex<BTreeMap<Rank, Provenance>>,
-    taken: Mutex<Taken>,
+    unchecked: Mutex<Unchecked>,
     /// The caches that have neither answered nor failed yet. `None` until they are known.
     silent: watch::Sender<Option<BTreeSet<Rank>>>,
 }
@@ -56,7 +56,7 @@ impl Taking {
             attempt,
             transfer: OnceLock::new(),
             givers: Mutex::default(),
-            taken: Mutex::default(),
+            unchecked: Mutex::default(),
             silent: watch::Sender::default(),
         })
     }
@@ -100,7 +100,7 @@ impl Taking {
     }
 
     /// Call after the last piece. It gives `None` if none has come from another cache.
-    pub async fn accept(&self) -> Result<Option<Taken>, NotProvided> {
+    pub async fn accept(&self) -> Result<Option<Unchecked>, NotProvided> {
         let givers = Vec::from_iter(self.givers.lock().values().copied());
         let Some(transfer) = self.transfer.get().filter(|_| !givers.is_empty()) else {
             return Ok(None);
@@ -115,7 +115,7 @@ impl Taking {
             from_etcd,
             "took keys from other caches"
         );
-        Ok(Some(std::mem::take(&mut self.taken.lock())))
+        Ok(Some(std::mem::take(&mut self.unchecked.lock())))
     }
 
     /// Writes this cache's offer, once the store is known to be worth it.
@@ -369,7 +369,7 @@ impl Provider for PeerStream<'_> {
         };
         let piece = self.read(answer.provenance()?, &sent, keys).await?;
         ensure!(piece.keys.start == keys.start, "it left out some keys");
-        (self.follower.taking.taken.lock().held).push(piece.keys.clone());
+        (self.follower.taking.unchecked.lock().with_values).push(piece.keys.clone());
         match piece
             .keys
             .end

@@ -24,7 +24,7 @@ pub use self::ledger::{Ledger, Rank, Reader};
 use self::origin::{MIN_PARTS, Origin, survey};
 use self::provider::Part;
 pub use self::provider::{Attempt, Kept, Piece, Provider};
-use super::peers::{Share, Taken, Taking};
+use super::peers::{Share, Taking, Unchecked};
 use super::source::Source;
 use crate::barrier::Probed;
 use crate::index::{Index, Snapshot};
@@ -44,8 +44,8 @@ pub struct Copy {
     pub state: Snapshot,
     pub index: Index,
     pub newest: Revision,
-    /// `None` if none of it has come from other caches.
-    pub from_peers: Option<Taken>,
+    /// `None` if it needs no check.
+    pub unchecked: Option<Unchecked>,
     /// Other caches are given this until the copy is published.
     _share: Arc<Share>,
 }
@@ -69,6 +69,7 @@ async fn attempt_copy(
     start: Probed,
     may_use_peers: bool,
 ) -> Result<Copy, NotProvided> {
+    let term = upstream.members.term();
     let attempt = Arc::new(Attempt {
         upstream: upstream.clone(),
         start,
@@ -92,11 +93,24 @@ async fn attempt_copy(
     drop(kept);
     let (catalog, parts) = (upstream.catalog(), parts.await);
     let assembling = threads::run_alone(async move { assemble(catalog, parts, share) });
-    let (copy, accepted) = futures::join!(assembling, taking.accept());
-    Ok(Copy {
-        from_peers: accepted?,
-        ..copy
-    })
+    let (copy, accepted, has_new_term) =
+        futures::join!(assembling, taking.accept(), has_left_term(upstream, term));
+    let mut unchecked = accepted?;
+    // A page may hold a write that was lost before the feed had it, and only the feed's events are compared.
+    if has_new_term {
+        let with_values = vec![upstream.keys().clone()];
+        unchecked = Some(Unchecked { with_values });
+    }
+    Ok(Copy { unchecked, ..copy })
+}
+
+/// Whether upstream is etcd, and has held an election since `term`.
+async fn has_left_term(upstream: &Upstream, term: Option<u64>) -> bool {
+    if !upstream.is_etcd_itself() {
+        return false;
+    }
+    upstream.await_new_probe().await;
+    upstream.members.term() != term
 }
 
 fn assemble(catalog: Arc<Catalog>, mut parts: Vec<Part>, share: Arc<Share>) -> Copy {
@@ -116,7 +130,7 @@ fn assemble(catalog: Arc<Catalog>, mut parts: Vec<Part>, share: Arc<Share>) -> C
         state,
         index,
         newest,
-        from_peers: None,
+        unchecked: None,
         _share: share,
     }
 }
