@@ -38,7 +38,8 @@ func replay(args []string, _ *table) {
 	harness.Script(func(t harness.T) {
 		s := &storm{T: t, workload: &w}
 		_, store := harness.OnEtcd.StartMembers(s, 1)
-		pods := s.load(store, s.Population)
+		s.writersClient = harness.EtcdClient(s, store, store.Endpoints()...)
+		pods := s.load(s.Population)
 		os.Setenv("GOGC", *gogc)
 		plane := s.release.StartControlPlane(s, store, 1)
 		s.pin("apiservers", plane.APIServers...)
