@@ -5,7 +5,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,7 +46,7 @@ pub(crate) enum Queue<T = std::net::TcpListener, U = std::os::unix::net::UnixLis
     Unix(U),
 }
 
-type RegisteredQueue = Queue<TcpListener, UnixListener>;
+pub(crate) type RegisteredQueue = Queue<TcpListener, UnixListener>;
 
 impl Queue {
     pub fn socket(&self) -> SockRef<'_> {
@@ -68,6 +68,14 @@ impl Queue {
 }
 
 impl RegisteredQueue {
+    /// How many connections wait to be accepted, as far as the kernel tells.
+    pub fn length(&self) -> usize {
+        match self {
+            Self::Tcp(socket) => socket::kernel::waiting_connections(socket.as_raw_fd()),
+            Self::Unix(_) => 0,
+        }
+    }
+
     async fn accept(&self) -> io::Result<(TcpStream, SocketAddr)> {
         match self {
             Self::Tcp(socket) => socket.accept().await,

@@ -143,7 +143,7 @@ impl Greeter {
 async fn set_apart_if_kept_check(socket: &mut Socket) -> std::io::Result<()> {
     const QUESTION: &[u8] = b"HEAD /livez ";
     /// Anybody can ask, and those threads also follow the store.
-    static SEATS: Semaphore = Semaphore::const_new(64);
+    static SEATS: Semaphore = Semaphore::const_new(256);
     let is_check = socket.peek::<{ QUESTION.len() }, _>(|first| first == QUESTION);
     if is_check.await?
         && !threads::is_single_threaded()

@@ -58,6 +58,7 @@ mod upgrade;
 mod verifier;
 mod waiting_pool;
 mod web_pages;
+mod window;
 mod wire;
 
 pub use accept::Listener;

@@ -59,7 +59,11 @@ pub fn waiting_dials() -> usize {
 
 /// Whether more wait than a few nodes make. That is a storm, however slowly it gets through.
 pub fn has_queue_of_dials() -> bool {
-    waiting_dials() >= 64
+    is_queue_of_dials(waiting_dials())
+}
+
+fn is_queue_of_dials(waiting: usize) -> bool {
+    waiting >= 64
 }
 
 /// The part of the limit on connections that is in use.
@@ -222,4 +226,11 @@ fn resident_bytes() -> Option<u64> {
     let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
     let pages: u64 = sizes.split(' ').nth(1)?.parse().ok()?;
     Some(pages * rustix::param::page_size() as u64)
+}
+
+#[test]
+fn the_dials_of_two_nodes_are_no_queue_but_those_of_three_are() {
+    let waiting = [0, 10, 2 * 22, 63, 64, 3 * 22, 1000];
+    let queues = Vec::from_iter(waiting.into_iter().filter(|it| is_queue_of_dials(*it)));
+    assert_eq!(queues, [64, 3 * 22, 1000]);
 }

@@ -34,6 +34,7 @@ use crate::recheck::{Credentials, reset_untrusted, while_trusted};
 use crate::socket::{Io, Socket};
 use crate::upgrade::{Lent, Takeover};
 use crate::web_pages::{Names, refuse_foreign_pages};
+use crate::window::{self, Asker, Member, Window};
 use crate::{
     BoxError, Caller, CoarseClock, Connection, Limits, Listener, Peer, State, Steering, inherited,
     refusal,
@@ -124,20 +125,20 @@ pub async fn serve(
             balancers: listener.balancers,
             dials,
         }),
+        window: Arc::new(Window::new(threads)),
         clock: CoarseClock::default(),
         limits: listener.limits,
         steering: steering.clone(),
     });
 
     for (nth, queue) in listener.queues.into_iter().chain(further).enumerate() {
-        let queue = queue.register(nth, &listener.limits)?;
+        let queue = Arc::new(queue.register(nth, &listener.limits)?);
+        port.window.include(&queue);
         let (port, tracker) = (port.clone(), connections.clone());
         connections.spawn(stop.clone().run_until_cancelled_owned(async move {
             loop {
-                tracker.spawn(
-                    port.clone()
-                        .run(accept::next(&queue, &port.greeter.dials).await),
-                );
+                let accepted = accept::next(&queue, &port.greeter.dials).await;
+                tracker.spawn(port.clone().run(accepted, port.window.enter()));
             }
         }));
     }
@@ -187,17 +188,18 @@ impl Drop for CutOff {
 struct Port<S> {
     service: S,
     greeter: Arc<Greeter>,
+    window: Arc<Window>,
     clock: CoarseClock,
     limits: Limits,
     steering: Steering,
 }
 
 impl<S: Service> Port<S> {
-    async fn run(self: Arc<Self>, accepted: Accepted) {
+    async fn run(self: Arc<Self>, accepted: Accepted, in_window: Member) {
         let address = accepted.address;
         let connection = Connection::new(Some(address));
         let _registered = self.steering.register(&connection);
-        let conversation = self.converse(accepted, connection.clone());
+        let conversation = self.converse(accepted, in_window, connection.clone());
         let outcome = connection.run(conversation).await;
         if let Err(error) = outcome {
             tracing::debug!(%address, error = format!("{error:#}"), "connection ended");
@@ -207,6 +209,7 @@ impl<S: Service> Port<S> {
     async fn converse(
         self: Arc<Self>,
         accepted: Accepted,
+        in_window: Member,
         connection: Connection,
     ) -> anyhow::Result<()> {
         let Accepted {
@@ -226,6 +229,7 @@ impl<S: Service> Port<S> {
         let Some((speaking, client)) = greeting.await.context("no request in time")?? else {
             return Ok(());
         };
+        drop(in_window);
         slot.assign(&client.caller);
         let peer = Peer {
             caller: client.caller,
@@ -270,9 +274,10 @@ impl<S: Service> Port<S> {
         };
         assert_eq!(peer.caller, Caller::unauthenticated(), "despite {lack:?}");
         let refuse = move |request: &Request<Body>| refusal::unauthenticated(request, lack);
+        let (port, asker) = (self.clone(), Asker::default());
         let checks = FromFn(move |request: Request<Body>| match request.uri().path() {
             // A balancer asks this again and again on one connection, which no queue of dials delays.
-            "/livez" => service.respond(request),
+            "/livez" => port.offer_room(&asker, service.respond(request)),
             _ => health_checks_only(&service, request, refuse),
         });
         Box::pin(timeout(
@@ -280,6 +285,18 @@ impl<S: Service> Port<S> {
             speak(speaking, checks, peer, self.clock, &self.limits),
         ))
         .await?
+    }
+
+    /// Adds to an answer how many more dials its asker may pass on.
+    fn offer_room(&self, asker: &Asker, responding: Responding) -> Responding {
+        let room = self.window.room_for(asker);
+        if room.is_short {
+            self.greeter.dials.note_held_back();
+        }
+        Box::pin(responding.map_ok(move |mut response| {
+            (response.headers_mut()).insert(window::HEADER, room.share.into());
+            response
+        }))
     }
 }
 

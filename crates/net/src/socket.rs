@@ -304,6 +304,11 @@ pub(crate) mod kernel {
         info(stream.as_raw_fd()).is_ok_and(|it| it.tcpi_state != ESTABLISHED)
     }
 
+    /// For a listening socket, the kernel gives the length of its queue in this field.
+    pub fn waiting_connections(listener: RawFd) -> usize {
+        info(listener).map_or(0, |it| it.tcpi_unacked as usize)
+    }
+
     /// Bounds how long a closed socket repeats its last packets. The peer's next probe then gets a reset.
     pub fn give_up_soon(socket: &SockRef<'_>) {
         _ = socket.set_tcp_user_timeout(Some(Duration::from_secs(2)));
@@ -373,6 +378,10 @@ pub(crate) mod kernel {
 
     pub fn has_peer_closed(_: &TcpStream) -> bool {
         false
+    }
+
+    pub fn waiting_connections(_: std::os::fd::RawFd) -> usize {
+        0
     }
 
     pub fn give_up_soon(_: &SockRef<'_>) {}

@@ -316,12 +316,18 @@ impl<W> Burst<W> {
 
     fn step_by_count(&self, now: Instant, port: Port) -> Step {
         let is_recent = |it: &Answered| now - it.began < port.pressure.patience();
-        if (self.answered.iter()).any(|it| !it.is_finished && !is_recent(it)) {
+        let is_behind = port.pressure >= Pressure::Behind;
+        let is_overdue = |it: &&Answered| !it.is_finished && !is_recent(it);
+        let overdue = self.answered.iter().filter(is_overdue).count() as u32;
+        if overdue > 0 {
             // Its client may have stalled, or may yet take all the requests. So nothing can be counted.
-            return Step::AnswerIfIdle;
+            // In an overload it is probably only slow, and each further handshake would make it slower.
+            return match is_behind && self.unfinished >= 2 * overdue {
+                true => Step::Wait,
+                false => Step::AnswerIfIdle,
+            };
         }
         // Waiting saves handshakes only where the rest can be closed afterwards.
-        let is_behind = port.pressure >= Pressure::Behind;
         let is_early = now - self.answered[0].began < LONGEST_PARKING;
         let wait = match is_behind || (self.can_prove(port) && is_early) {
             true => Step::Wait,
@@ -467,9 +473,11 @@ impl<W> Burst<W> {
             port: it.port,
             dials: it.requests.as_ref().map_or(0, |it| it.load(Relaxed)),
         }));
-        let chosen = match self.spares_in_a_row {
-            0 => search::next_port(&ports, &tried, self.has_all()),
-            _ => search::farthest_port(&ports, &tried),
+        // A program with a single request has dialled by its own timer, before or after all the others.
+        let seeks_lone_dial = self.requests > 0 && self.unexplained() == 1;
+        let chosen = match self.spares_in_a_row > 0 || seeks_lone_dial {
+            true => search::farthest_port(&ports, &tried),
+            false => search::next_port(&ports, &tried, self.has_all()),
         };
         let dial = candidates().find(|it| it.1.port == chosen);
         *dial.expect("the port is one of theirs").0

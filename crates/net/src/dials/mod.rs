@@ -10,6 +10,7 @@ mod dial;
 mod first_requests;
 mod pressure;
 mod queue;
+mod replies;
 mod rotation;
 mod search;
 #[cfg(test)]
@@ -69,6 +70,11 @@ impl Dials {
     /// See [`Steering::expect_handover`](crate::Steering::expect_handover).
     pub fn expect_handover(&self) {
         self.queue.lock().handover_until = Instant::now() + HANDOVER_TAIL;
+    }
+
+    /// The balancers hold dials back until these are settled, so the port is further behind than it can see.
+    pub fn note_held_back(&self) {
+        self.with(Queue::note_held_back);
     }
 
     pub fn has_parked(&self) -> bool {

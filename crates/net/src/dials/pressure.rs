@@ -5,9 +5,14 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::replies::Replies;
+
 /// This many dials within the period are a storm, which then lasts for as long again.
 const STORM_DIALS: u32 = 256;
 const STORM_PERIOD: Duration = Duration::from_secs(1);
+/// How long after a storm its handshakes can be under way.
+const STORM_AFTERMATH: Duration = Duration::from_secs(10);
+const REPLIES_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// client-go repeats a read this long after its dial was closed.
 const REDIAL_PAUSE: Duration = Duration::from_secs(1);
 /// Go fails a dial after 10 s, of which an outage and the balancer's queue have already taken some.
@@ -25,7 +30,8 @@ pub(super) enum Pressure {
     Storm,
     /// Answering every parked dial would take longer than a client takes to dial again.
     Behind,
-    /// It would take so long that dials would time out, or the parked ones keep others from coming in.
+    /// It would take so long that dials would time out, or the parked ones keep others from coming in. Or
+    /// there is a backlog elsewhere: the balancers hold dials back, or the replies of many clients are slow.
     Overloaded,
 }
 
@@ -44,7 +50,11 @@ pub(super) struct Gauge {
     most_parked: usize,
     /// The present period's start, and its dials so far.
     period: (Instant, u32),
-    storm_until: Instant,
+    storm_until: Option<Instant>,
+    pub replies: Replies,
+    replies_checked: Instant,
+    /// Until then, there is taken to be a backlog outside this process.
+    hidden_backlog_until: Instant,
     /// When the running turns began. Their mean is the same whichever of them ends first.
     running: VecDeque<Instant>,
     /// It includes the wait for a core, so it grows with whatever else the machine has to do.
@@ -57,7 +67,10 @@ impl Gauge {
             turns: turns as u32,
             most_parked,
             period: (now, 0),
-            storm_until: now,
+            storm_until: None,
+            replies: Replies::default(),
+            replies_checked: now,
+            hidden_backlog_until: now,
             running: VecDeque::new(),
             mean_turn: Duration::ZERO,
         }
@@ -69,7 +82,7 @@ impl Gauge {
         }
         self.period.1 += 1;
         if self.period.1 >= STORM_DIALS {
-            self.storm_until = now + STORM_PERIOD;
+            self.storm_until = Some(now + STORM_PERIOD);
         }
     }
 
@@ -86,13 +99,28 @@ impl Gauge {
         self.mean_turn = (self.mean_turn * (TURNS_IN_MEAN - 1) + length) / TURNS_IN_MEAN;
     }
 
-    pub fn pressure(&self, now: Instant, parked: usize) -> Pressure {
+    pub fn note_hidden_backlog(&mut self, now: Instant) {
+        self.hidden_backlog_until = now + STORM_PERIOD;
+    }
+
+    fn check_replies(&mut self, now: Instant) {
+        let follows_storm = (self.storm_until).is_some_and(|it| now < it + STORM_AFTERMATH);
+        if follows_storm && now - self.replies_checked >= REPLIES_CHECK_INTERVAL {
+            self.replies_checked = now;
+            if self.replies.are_slow(now) {
+                self.note_hidden_backlog(now);
+            }
+        }
+    }
+
+    pub fn pressure(&mut self, now: Instant, parked: usize) -> Pressure {
+        self.check_replies(now);
         let backlog = self.mean_turn * parked as u32 / self.turns;
-        if parked >= self.most_parked {
+        if parked >= self.most_parked || now < self.hidden_backlog_until {
             Pressure::Overloaded
         } else if parked < STORM_DIALS as usize || backlog < REDIAL_PAUSE {
             // With few dials, a long backlog only says that the process was paused.
-            match now < self.storm_until {
+            match self.storm_until.is_some_and(|it| now < it) {
                 true => Pressure::Storm,
                 false => Pressure::Calm,
             }

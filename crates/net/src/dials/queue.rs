@@ -124,6 +124,10 @@ impl<W> Queue<W> {
         was_parked
     }
 
+    pub fn note_held_back(&mut self, now: Instant) {
+        self.gauge.note_hidden_backlog(now);
+    }
+
     pub fn end_turn(&mut self, now: Instant) {
         self.gauge.end_turn(now);
         self.give_turns(now);
@@ -132,6 +136,7 @@ impl<W> Queue<W> {
     pub fn finish(&mut self, now: Instant, origin: Origin, handshake: Handshake, outcome: Outcome) {
         let address = self.addresses.get_mut(&origin);
         let address = address.expect("one with an unfinished dial is not forgotten");
+        self.gauge.replies.note_outcome(handshake);
         if address.burst.finish(now, handshake, outcome) {
             self.spare_hellos.insert(handshake.hello_bytes);
         }
@@ -186,6 +191,7 @@ impl<W> Queue<W> {
             let (waiter, handshake) = burst.answer(now, port);
             self.fates.push((waiter, Fate::Answered(handshake)));
             self.gauge.begin_turn(now);
+            self.gauge.replies.expect(origin, handshake);
             self.turns_given += 1;
             self.parked -= 1;
             step = burst.step(now, port);

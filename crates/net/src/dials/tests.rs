@@ -98,6 +98,8 @@ enum Event {
 struct World {
     /// How long each of the four turns takes, in milliseconds.
     turn: u32,
+    /// How long a client's reply then takes.
+    reply: u32,
     handover: Duration,
     /// A request whose dial was closed makes another after a second, which is not numbered.
     redials: bool,
@@ -105,6 +107,7 @@ struct World {
 
 const FAST: World = World {
     turn: 1,
+    reply: 2,
     handover: Duration::ZERO,
     redials: false,
 };
@@ -168,7 +171,7 @@ fn play_in(world: World, calls: &[Call]) -> Seen {
             seen.handshakes += 1;
             after(world.turn, Event::EndTurn);
             if !call.program.stalls {
-                after(world.turn + 2, Event::Reply(call, handshake));
+                after(world.turn + world.reply, Event::Reply(call, handshake));
             }
         }
         if events.is_empty() && queue.parked() == 0 {
@@ -213,6 +216,26 @@ fn twice_the_nodes_take_twice_the_time_at_an_overloaded_server_and_none_loses_a_
 }
 
 #[test]
+fn behind_a_full_link_a_node_takes_only_the_handshakes_that_it_needs() {
+    let world = World {
+        reply: 700,
+        redials: true,
+        ..FAST
+    };
+    // The third program has dialled long before the others, or long after.
+    for lone_port in [39_000, 42_000] {
+        let mut calls = calls_of([[go(10), go(4), go(1)]; 1000]);
+        let lone = calls.iter_mut().filter(|it| it.program.dials == 1);
+        lone.for_each(|it| it.dial.port = lone_port);
+        let seen = play_in(world, &calls);
+        assert_eq!(seen.connected.len(), 3000);
+        // A lone dial is worth one guess, and a few are not found by it.
+        assert!(seen.failed <= 10, "{}", seen.failed);
+        assert!(seen.handshakes <= 1000 * 7 / 2, "{}", seen.handshakes);
+    }
+}
+
+#[test]
 fn a_node_gets_its_second_connection_before_the_rest_of_the_fleet_gets_its_first() {
     let seen = play_in(SLOW, &calls_of([NODE; 1000]));
     let gap = |node: usize| seen.connected[&(2 * node)].abs_diff(seen.connected[&(2 * node + 1)]);
@@ -236,6 +259,10 @@ fn at_an_idle_server_no_dial_waits_for_slow_neighbours() {
     };
     let seen = play(&calls_of([[slow, go(1)]; 30]));
     assert!(seen.connected.len() == 30 && seen.end < 100, "{seen:?}");
+    // However many are slow, only a storm makes that a sign of overload.
+    let late = [[slow, go(1)]; 100];
+    let seen = play_in(World { turn: 8, ..FAST }, &calls_of(late));
+    assert!(seen.connected.len() == 100 && seen.end < 500, "{seen:?}");
 }
 
 #[test]
@@ -343,6 +370,44 @@ fn a_server_that_keeps_up_closes_only_dials_that_are_numbered_and_all_explained(
         calls.iter_mut().for_each(change);
         assert_eq!(play(&calls).closed, 0);
     }
+}
+
+#[test]
+fn a_server_that_falls_a_little_behind_closes_no_dial_that_is_waited_for_whatever_the_balancer_tells()
+ {
+    let changes: [fn(&mut Call); 3] = [
+        |_| {},
+        |call| call.dial.numbering = None,
+        |call| (call.dial.numbering, call.origin.client) = (None, None),
+    ];
+    for (change, share) in changes.into_iter().flat_map(|it| [(it, 1.0), (it, 0.3)]) {
+        let (mut calls, mut random) = (calls_of([NODE; 300]), SmallRng::seed_from_u64(2));
+        calls.retain(|_| random.random_bool(share));
+        calls.iter_mut().for_each(change);
+        assert_eq!(play(&calls).failed, 0);
+    }
+}
+
+#[test]
+fn in_an_overload_a_client_that_is_slow_to_reply_does_not_get_all_its_dials_answered() {
+    let (start, mut queue) = (Instant::now(), Queue::new(Instant::now(), 4, MOST_PARKED));
+    for call in calls_of([NODE]) {
+        queue.note_held_back(start);
+        queue.arrive(start, call.origin, call.dial, ());
+    }
+    let mut handshakes = 0;
+    for now in (0..6000).map(|at| start + MILLISECOND * at) {
+        queue.note_held_back(now);
+        queue.tick(now);
+        for _ in std::mem::take(&mut queue.fates) {
+            handshakes += 1;
+            queue.end_turn(now);
+        }
+    }
+    assert_eq!(
+        handshakes, 4,
+        "two at first, and two once those are overdue"
+    );
 }
 
 #[test]

@@ -60,19 +60,21 @@ impl Drop for Joining<'_> {
 }
 
 #[tokio::test]
-async fn a_queue_that_has_become_long_counts_as_long_until_it_is_empty() {
-    let scheduler = Scheduler::new(1);
+async fn crowds_write_less_often_from_when_the_queue_is_long_until_it_is_empty() {
+    let (scheduler, crowd) = (Scheduler::new(1), super::Crowd::of(1024).unwrap());
+    scheduler.set_free_cores(4.0, 4.0);
+    let period_millis = || (scheduler.period(crowd, tokio::time::Instant::now())).as_millis();
     let connections = Vec::from_iter((0..LONG_QUEUE).map(|_| Connection::new(None)));
     let mut waiting = Vec::new();
     for connection in &connections {
-        assert!(!scheduler.joining.is_long());
+        assert_eq!(period_millis(), 51);
         waiting.push(scheduler.joining(connection));
     }
     connections[LONG_QUEUE - 1].close_gracefully();
     let last = scheduler.last_joining(1);
     assert_eq!(last[0].id(), connections[LONG_QUEUE - 2].id());
     waiting.truncate(1);
-    assert!(scheduler.joining.is_long());
+    assert_eq!(period_millis(), 204);
     waiting.clear();
-    assert!(!scheduler.joining.is_long());
+    assert_eq!(period_millis(), 51);
 }

@@ -404,6 +404,12 @@ struct Fleet {
 impl Fleet {
     /// Returns once its joins no longer count as a storm.
     async fn new(crowds: [usize; 2]) -> Self {
+        let fleet = Self::gathering(crowds);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        fleet
+    }
+
+    fn gathering(crowds: [usize; 2]) -> Self {
         let scheduler = Scheduler::new(1);
         tokio::spawn(scheduler.clone().run());
         let (turns, mut wakers) = (Arc::<Mutex<Vec<Instant>>>::default(), Vec::new());
@@ -419,7 +425,6 @@ impl Fleet {
                 Poll::Pending
             })));
         }
-        tokio::time::sleep(Duration::from_secs(1)).await;
         Self {
             scheduler,
             wakers,
@@ -457,6 +462,23 @@ async fn a_quiet_crowd_writes_at_once_and_a_busy_one_is_spread_over_its_period()
             .all(|(wait, count)| *wait <= PERIOD && *count < 130),
         "{busy:?}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_that_is_gathering_writes_at_once_at_first_and_then_less_often() {
+    // It is four times as long while the crowd gathers.
+    const PERIOD: Duration = Duration::from_millis(51);
+    let fleet = Fleet::gathering([1024; 2]);
+    fleet.scheduler.set_free_cores(4.0, 4.0);
+    let quiet = fleet.event(3 * PERIOD).await;
+    assert_eq!(quiet.get(&Duration::ZERO), Some(&1000));
+    let longest_wait = async || {
+        let mut turns = fleet.event(8 * PERIOD).await;
+        assert_eq!(turns.values().sum::<usize>(), 1000);
+        turns.pop_last().unwrap().0
+    };
+    assert!((3 * PERIOD..=4 * PERIOD).contains(&longest_wait().await));
+    assert!(longest_wait().await <= PERIOD);
 }
 
 #[tokio::test(start_paused = true)]

@@ -146,6 +146,18 @@ async fn a_starved_cache_says_so_and_gives_its_watchers_away_until_it_is_the_las
     let checking = async {
         let _moved: Vec<_> = patiently("all watchers to move", resuming.collect()).await;
         assert_eq!(weight(sick).await, "HTTP/1.0 200 1%");
+        until(
+            "its check to fail once nobody asks its weight",
+            async || {
+                let check = sick.http().try_get("/readyz").await;
+                check.is_ok_and(|it| it.text().contains("lacks processor time") && it.status == 503)
+            },
+        )
+        .await;
+        until("its check to pass for a balancer that does", async || {
+            weight(sick).await == "HTTP/1.0 200 1%" && sick.is_ready().await
+        })
+        .await;
         let is_sick = sick.metric("tidemark_cache_sick{cause=\"processor\"}");
         assert_eq!(is_sick.await, 1.0);
         until("the status to name the cause", async || {

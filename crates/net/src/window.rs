@@ -1,0 +1,142 @@
+//! Tells the balancers how many more dials to pass on.
+//!
+//! Most of a storm's dials are spare. Passed on all at once, they fill the link and the open files, and the
+//! needed handshakes wait behind them. In a balancer's queue they cost nothing, and an address's dials stay
+//! together. `deploy/haproxy.lua` reads the answer. See journal/pacing-dials.md.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use http::HeaderName;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::accept::RegisteredQueue;
+use crate::capacity::CAPACITY;
+
+/// In an answer to `HEAD /livez`: by how many the asker may raise its connections, or should lower them.
+pub(crate) const HEADER: HeaderName = HeaderName::from_static("tidemark-more-dials");
+
+/// A core settles this many in about a quarter of a second, which is as long as a spare dial stays.
+const DIALS_PER_THREAD: usize = 1024;
+const LEAST_AND_MOST_DIALS: (usize, usize) = (2048, 8192);
+/// An older dial waits for a client that has stalled. If it counted, a few such clients could shut out all others.
+const COUNTS_FOR: Duration = Duration::from_secs(2);
+const COHORT_PERIOD: Duration = Duration::from_millis(250);
+
+/// The connections that one port wants between their arrival and their first request.
+pub(crate) struct Window {
+    size: usize,
+    /// When each cohort of connections began. A cohort's members hold clones of its [`Member`].
+    cohorts: Mutex<VecDeque<(Instant, Member)>>,
+    queues: Mutex<Vec<Weak<RegisteredQueue>>>,
+    askers: Member,
+}
+
+/// It is counted for as long as it is held.
+#[derive(Clone, Default)]
+pub(crate) struct Member(Arc<()>);
+
+impl Member {
+    fn others(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+}
+
+/// A connection that may ask for more dials. From its first question on, it has a share of the window.
+#[derive(Clone, Default)]
+pub(crate) struct Asker(Arc<OnceLock<Member>>);
+
+pub(crate) struct Room {
+    /// The asker's share of the free places. It is negative if too many have come.
+    pub share: isize,
+    /// Half of the window is taken, so the balancers probably hold further dials back.
+    pub is_short: bool,
+}
+
+impl Window {
+    pub fn new(threads: usize) -> Self {
+        let (least, most) = LEAST_AND_MOST_DIALS;
+        let size = (threads * DIALS_PER_THREAD).clamp(least, most);
+        Self::of_size(size.min(CAPACITY.limit.div_ceil(4)))
+    }
+
+    fn of_size(size: usize) -> Self {
+        Self {
+            size,
+            cohorts: Mutex::default(),
+            queues: Mutex::default(),
+            askers: Member::default(),
+        }
+    }
+
+    /// Also counts the connections that wait in `queue`, as they do while the threads that accept are behind.
+    pub fn include(&self, queue: &Arc<RegisteredQueue>) {
+        self.queues.lock().push(Arc::downgrade(queue));
+    }
+
+    /// Counts a connection that has just been accepted.
+    pub fn enter(&self) -> Member {
+        let (mut cohorts, now) = (self.cohorts.lock(), Instant::now());
+        if (cohorts.back()).is_none_or(|(began, _)| now - *began >= COHORT_PERIOD) {
+            cohorts.retain(|(began, _)| now - *began < COUNTS_FOR);
+            cohorts.push_back((now, Member::default()));
+        }
+        cohorts.back().expect("one was just added").1.clone()
+    }
+
+    pub fn room_for(&self, asker: &Asker) -> Room {
+        asker.0.get_or_init(|| self.askers.clone());
+        let accepted: usize = (self.cohorts.lock().iter())
+            .filter(|(began, _)| began.elapsed() < COUNTS_FOR)
+            .map(|(_, cohort)| cohort.others())
+            .sum();
+        let queues = Vec::from_iter(self.queues.lock().iter().filter_map(Weak::upgrade));
+        let taken = accepted + queues.iter().map(|it| it.length()).sum::<usize>();
+        let (free, askers) = (self.size as isize - taken as isize, self.askers.others());
+        Room {
+            // It is rounded up, so that any number of askers all get on.
+            share: (free + askers as isize - 1).div_euclid(askers as isize),
+            is_short: 2 * taken >= self.size,
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn askers_share_the_places_that_no_recent_dial_holds() {
+    let (window, asker) = (Window::of_size(100), Asker::default());
+    let room = || {
+        let Room { share, is_short } = window.room_for(&asker);
+        (share, is_short)
+    };
+    assert_eq!(room(), (100, false));
+    let mut dials = Vec::from_iter((0..120).map(|_| window.enter()));
+    assert_eq!(room(), (-20, true));
+    dials.truncate(60);
+    let other = Asker::default();
+    assert_eq!(window.room_for(&other).share, 20);
+    drop(other);
+    assert_eq!(room(), (40, true));
+    tokio::time::sleep(COUNTS_FOR).await;
+    assert_eq!(room(), (100, false), "stalled dials shut nobody out");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn dials_that_have_yet_to_be_accepted_hold_places() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, window) = (listener.local_addr().unwrap(), Window::of_size(100));
+    let queue = crate::accept::Queue::Tcp(listener).register(0, &crate::Limits::OWN);
+    let queue = Arc::new(queue.unwrap());
+    window.include(&queue);
+    let _dials = [(); 3].map(|()| std::net::TcpStream::connect(address).unwrap());
+    // The kernel may queue the last one just after its client has been answered.
+    let counted = async {
+        while window.room_for(&Asker::default()).share != 97 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let counted = tokio::time::timeout(Duration::from_secs(30), counted).await;
+    counted.expect("all three are counted");
+}
