@@ -56,3 +56,14 @@ HAProxy's queue is ordered by address, so a node's dials leave it together. A di
 | HAProxy passes on four dials of each address, and closes the rest when the cache says so | Not built. It needs Lua for each dial, and polling. By estimate it saves a quarter of the packets, and a fifth of the nodes would wait a further round for their second program |
 
 ## Measurements
+
+Single runs of 700 client-go nodes with an add-on each, 19 s away, on eight shared cores of a virtual machine whose load was 80 to 140. `tc` held the caches' ports to 20,000 packets a second.
+The clients lacked processor time throughout, so only the counts say much. A node needs three handshakes.
+
+| Build, each with the changes above it | Handshakes a node | Packets dropped | Failed renewals | Nodes' p99, s |
+| --- | --- | --- | --- | --- |
+| b8c69d65 | 10.4 | 59,000 | 160 | 22.1 |
+| Slow replies, the lone dial and `tcp-smart-connect` | 6.0 | 28,000 | 92 | 16.7 |
+| The window, at the highest load | 6.5 | 194 | 96 | 25.1 |
+
+In the last run, 3.7 dials of each sampled address were answered while one handshake was overdue, which led to the rule for those.
