@@ -17,6 +17,12 @@ pub fn revision_in_their_token(token: &str) -> Option<i64> {
     serde_json::from_slice::<Value>(&token).ok()?["rv"].as_i64()
 }
 
+/// kube-apiserver's token for the rest of a list at `revision`, from the key `start` on.
+pub fn their_token(revision: i64, start: &str) -> String {
+    let token = json!({"v": "meta.k8s.io/v1", "rv": revision, "start": start});
+    URL_SAFE_NO_PAD.encode(token.to_string())
+}
+
 /// `request` with kube-apiserver's form of `token`, if that is a place in the list that `read` asks
 /// for. The keys of its kind start with `prefix`.
 pub fn with_their_token(
@@ -32,11 +38,10 @@ pub fn with_their_token(
         namespace => format!("{prefix}{namespace}/"),
     };
     let start = token.next_key.as_ref()?.strip_prefix(&scope)?;
-    let theirs = json!({"v": "meta.k8s.io/v1", "rv": token.revision, "start": start});
     let options = form_urlencoded::parse(request.uri.query()?.as_bytes());
     let query = form_urlencoded::Serializer::new(String::new())
         .extend_pairs(options.filter(|(name, _)| name != "continue"))
-        .append_pair("continue", &URL_SAFE_NO_PAD.encode(theirs.to_string()))
+        .append_pair("continue", &their_token(token.revision, start))
         .finish();
     let mut request = request.clone();
     request.uri = format!("{}?{query}", request.uri.path()).parse().ok()?;

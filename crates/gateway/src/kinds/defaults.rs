@@ -121,8 +121,13 @@ fn name_of_gates(gates: &str) -> String {
 impl Defaults {
     /// Whether kube-apiserver let the cache see its feature gates, so that the name changes with them.
     pub fn names_gates(&self) -> bool {
-        !self.name.ends_with(&name_of_gates(""))
+        names_gates(&self.name)
     }
+}
+
+/// See [`Defaults::names_gates`].
+pub fn names_gates(name: &str) -> bool {
+    !name.ends_with(&name_of_gates(""))
 }
 
 #[test]

@@ -22,7 +22,7 @@ use super::definitions::Stamp;
 use super::discovery::{SERVICES_PREFIX, service_name};
 use super::first_floor::first_floor;
 use super::late_servers::{self, is_late};
-use super::listing::list;
+use super::listing::{list, same_builds};
 use super::location::{Failure, Location, confirm_override, locate, shares_prefix};
 use super::reason::Reason;
 use super::schema::Shape;
@@ -104,6 +104,7 @@ struct Run<'a> {
     supplier: &'a Supplier,
     showings: mpsc::Sender<Showing>,
     archive: Arc<KindArchive>,
+    long_past: LongPast,
     located: Notify,
     /// See [`Supply::list_delay`].
     list_delay: CancellationToken,
@@ -173,7 +174,13 @@ impl Supplier {
             let (sender, showings) = mpsc::channel(MAX_UNREAD_SHOWINGS);
             let archive = Arc::new(KindArchive::new(self.kind.clone(), servers.clone()));
             let (announcer, defined_at) = oneshot::channel();
+            let long_past = LongPast {
+                shared: shared.clone(),
+                archive: archive.clone(),
+                located: Arc::default(),
+            };
             let run = Run {
+                long_past: long_past.clone(),
                 supplier: self,
                 showings: sender,
                 archive: archive.clone(),
@@ -193,11 +200,7 @@ impl Supplier {
             let supply = Supply {
                 showings,
                 list_delay: run.list_delay.clone(),
-                long_past: LongPast {
-                    shared: shared.clone(),
-                    archive: archive.clone(),
-                    located: Arc::default(),
-                },
+                long_past,
                 other_caches: OtherCaches::new(servers.clone(), &self.kind),
                 archive,
                 defined_at,
@@ -439,7 +442,7 @@ impl Run<'_> {
             }
             shared.routes.wait_for_list(kind, Duration::ZERO).await;
             if !is_declined && !self.is_list_declined(objects, false).await {
-                self.list(&source).await?;
+                self.list(&source, is_large).await?;
             }
             shared.routes.note_objects(kind);
             std::future::pending::<Result<Infallible, Failure>>().await
@@ -608,10 +611,11 @@ impl Run<'_> {
         declined.await.is_ok()
     }
 
-    async fn list(&self, source: &Pinned) -> Result<(), Failure> {
+    async fn list(&self, source: &Pinned, is_large: bool) -> Result<(), Failure> {
         let (kind, began) = (&self.supplier.kind, Instant::now());
         let too_slow = |_| Failure::Refused(anyhow!("its list takes too long"));
-        let list = timeout(LIST_TIMEOUT, list(kind, source, None))
+        let others = || same_builds(&self.long_past, source);
+        let list = timeout(LIST_TIMEOUT, list(kind, source, None, is_large, others))
             .await
             .map_err(too_slow)??;
         let (resource, objects, took) = (kind.resource(), list.items.len(), began.elapsed());

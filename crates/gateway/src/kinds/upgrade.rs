@@ -222,7 +222,13 @@ impl Judge<'_> {
     async fn shows(&self, forms: ShownForms) -> Option<bool> {
         let mut is_refused = false;
         for _ in 0..LIST_ATTEMPTS {
-            let listing = list(self.kind, self.source, Some(forms.revision));
+            let listing = list(
+                self.kind,
+                self.source,
+                Some(forms.revision),
+                false,
+                Vec::new,
+            );
             match timeout(LIST_TIMEOUT, listing).await.ok()? {
                 Ok(List { items, .. }) => {
                     let each = items.into_iter().map(|it| Digest::of(&it.object));

@@ -1,9 +1,12 @@
 //! Cuts kube-apiserver's lists and watches into objects as they arrive, in protobuf or in JSON.
 
+use std::io::Write;
+
 use anyhow::{Context, bail, ensure};
 use bytes::{Buf, Bytes, BytesMut};
+use flate2::write::GzDecoder;
 use http::Response;
-use http::header::CONTENT_TYPE;
+use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use http_body::Body;
 use http_body_util::BodyExt;
 use prost::Message;
@@ -35,6 +38,7 @@ pub enum Event {
 pub struct Wire<B> {
     body: B,
     is_protobuf: bool,
+    gzip: Option<Box<GzDecoder<Vec<u8>>>>,
     unread: BytesMut,
     /// This much of `unread` is known to hold no line break.
     searched: usize,
@@ -97,7 +101,9 @@ struct Metadata {
 impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Wire<B> {
     pub fn new(response: Response<B>) -> Self {
         let content_type = response.headers().get(CONTENT_TYPE);
+        let is_gzip = (response.headers().get(CONTENT_ENCODING)).is_some_and(|it| it == "gzip");
         Self {
+            gzip: is_gzip.then(|| Box::new(GzDecoder::new(Vec::new()))),
             is_protobuf: content_type
                 .is_some_and(|it| it.as_bytes().starts_with(PROTOBUF.as_bytes())),
             body: response.into_body(),
@@ -216,10 +222,22 @@ impl<B: Body<Data = Bytes, Error: Into<anyhow::Error>> + Unpin> Wire<B> {
     /// Returns false at the end of the body.
     async fn read_more(&mut self) -> anyhow::Result<bool> {
         let Some(frame) = self.body.frame().await else {
-            return Ok(false);
+            let Some(gzip) = self.gzip.take() else {
+                return Ok(false);
+            };
+            // This checks the sum.
+            self.unread.extend_from_slice(&gzip.finish()?);
+            return Ok(true);
         };
         let data = frame.map_err(Into::into)?.into_data().unwrap_or_default();
-        self.unread.extend_from_slice(&data);
+        if let Some(gzip) = &mut self.gzip {
+            gzip.write_all(&data)?;
+            gzip.flush()?;
+            self.unread.extend_from_slice(gzip.get_ref());
+            gzip.get_mut().clear();
+        } else {
+            self.unread.extend_from_slice(&data);
+        }
         Ok(true)
     }
 }
@@ -333,12 +351,16 @@ mod tests {
     use super::*;
     use crate::protobuf::{envelope, nest};
 
-    /// A body that arrives one byte at a time.
     fn trickle(content_type: &str, body: &[u8]) -> Wire<axum::body::Body> {
+        Wire::new(trickling(content_type, body))
+    }
+
+    /// A body that arrives one byte at a time.
+    fn trickling(content_type: &str, body: &[u8]) -> Response<axum::body::Body> {
         let bytes = Vec::from_iter(body.iter().map(|byte| Ok::<_, Infallible>(vec![*byte])));
         let body = axum::body::Body::from_stream(futures::stream::iter(bytes));
         let response = Response::builder().header(CONTENT_TYPE, content_type);
-        Wire::new(response.body(body).unwrap())
+        response.body(body).unwrap()
     }
 
     async fn read_list(
@@ -380,9 +402,22 @@ mod tests {
         ]
         .concat();
         let read = read_list(PROTOBUF, &body).await.unwrap();
-        assert_eq!(read, (9, "next".into(), items));
+        assert_eq!(read, (9, "next".into(), items.clone()));
         for length in 0..body.len() {
             assert!(read_list(PROTOBUF, &body[..length]).await.is_err());
+        }
+
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+        encoder.write_all(&body).unwrap();
+        let compressed = encoder.finish().unwrap();
+        let inflate = async |body| {
+            let mut response = trickling(PROTOBUF, body);
+            (response.headers_mut()).insert(CONTENT_ENCODING, "gzip".try_into()?);
+            Wire::new(response).page().await?.items().await
+        };
+        assert_eq!(inflate(&compressed).await.unwrap(), items);
+        for length in 0..compressed.len() {
+            assert!(inflate(&compressed[..length]).await.is_err());
         }
     }
 

@@ -1,19 +1,20 @@
-//! Lists a whole kind at one process.
-//!
-//! One core of kube-apiserver writes about 200 MB of a list in a second. But a page in protobuf
-//! starts with the token of the next, so several pages can be on their way at once.
+//! Lists a whole kind.
 
+mod parallel;
+mod plan;
+mod same_build;
+
+use std::future::ready;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use futures::StreamExt;
-use futures::stream::FuturesOrdered;
 use http::StatusCode;
 use http_body_util::BodyExt;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
-use tokio_util::task::AbortOnDropHandle;
 
+use self::parallel::{Candidate, FirstPage, list_rest};
+pub use self::same_build::same_builds;
 use super::location::Failure;
 use super::wire::Wire;
 use crate::Kind;
@@ -21,41 +22,42 @@ use crate::apiservers::{Dedicated, Pinned, Query};
 use crate::showing::List;
 
 /// Each page also costs kube-apiserver a pass over the keys that follow it.
-const PAGE_OBJECTS: usize = 10_000;
-const PAGES_AT_ONCE: usize = 8;
+const PAGE_OBJECTS: u64 = 10_000;
 /// kube-apiserver itself gives up on a page after a minute.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(70);
 const LATE: &str = "a page is late";
 
-/// The objects exactly `at` a revision, or else the latest.
-pub async fn list(kind: &Kind, source: &Pinned, at: Option<i64>) -> Result<List, Failure> {
-    let first = first_path(kind, at);
-    let (mut path, mut pages) = (Some(first.clone()), FuturesOrdered::new());
-    let mut list = List {
-        revision: 0,
-        items: Vec::new(),
+/// The objects exactly `at` a revision, or else the latest. All pages but the first come [in parallel](parallel),
+/// also from the `others`.
+pub async fn list(
+    kind: &Kind,
+    source: &Pinned,
+    at: Option<i64>,
+    is_large: bool,
+    others: impl FnOnce() -> Vec<Candidate>,
+) -> Result<List, Failure> {
+    let first = async |limit| {
+        let path = first_path(kind, limit, at);
+        let (response, stream) = source.open_stream(Query::get(&path, kind.accept())).await?;
+        Failure::unless_ok(response.status(), "list", source.server())?;
+        let page = Wire::new(response).page().await.map_err(Failure::Refused)?;
+        let (revision, token, remaining) = (page.revision, page.token.clone(), page.remaining);
+        let items = page.items().await.map_err(Failure::Refused)?;
+        drop(stream);
+        let list = List { revision, items };
+        Ok::<_, Failure>(FirstPage {
+            list,
+            token,
+            remaining,
+        })
     };
-    loop {
-        if let Some(asked) = path.take_if(|_| pages.len() < PAGES_AT_ONCE) {
-            let query = Query::get(&asked, kind.accept());
-            let (response, connection) = match asked == first {
-                true => source.open_stream(query).await?,
-                false => source.open_long_stream(query).await?,
-            };
-            Failure::unless_ok(response.status(), "list", source.server())?;
-            let page = Wire::new(response).page().await.map_err(Failure::Refused)?;
-            path = next_path(kind, &page.token);
-            list.revision = page.revision;
-            pages.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
-                let _stream = connection;
-                page.items().await
-            })));
-        } else if let Some(items) = pages.next().await {
-            let items = items.context("a page was dropped").flatten();
-            list.items.extend(items.map_err(Failure::Refused)?);
-        } else {
-            return Ok(list);
-        }
+    if is_large && kind.has_protobuf {
+        // The connections are made while its one object comes.
+        return list_rest(kind, source, others(), first(1)).await;
+    }
+    match first(PAGE_OBJECTS).await? {
+        FirstPage { list, token, .. } if token.is_empty() => Ok(list),
+        page => list_rest(kind, source, others(), ready(Ok(page))).await,
     }
 }
 
@@ -68,7 +70,10 @@ pub async fn list_on(
     revision: i64,
     silence: Option<Duration>,
 ) -> Result<Option<List>, Failure> {
-    let (mut next, mut items) = (Some(first_path(kind, Some(revision))), Vec::new());
+    let (mut next, mut items) = (
+        Some(first_path(kind, PAGE_OBJECTS, Some(revision))),
+        Vec::new(),
+    );
     let silence = silence.unwrap_or(PAGE_TIMEOUT);
     while let Some(path) = next.take() {
         let deadline = Instant::now() + PAGE_TIMEOUT;
@@ -91,7 +96,7 @@ pub async fn list_on(
             if page.revision != revision {
                 return Err(Failure::Refused(anyhow!("a list has another revision")));
             }
-            next = next_path(kind, &page.token);
+            next = next_path(kind, PAGE_OBJECTS, &page.token);
             Ok(page.items().await?)
         };
         tokio::select! {
@@ -102,21 +107,22 @@ pub async fn list_on(
     Ok(Some(List { revision, items }))
 }
 
-fn first_path(kind: &Kind, at: Option<i64>) -> String {
+fn first_path(kind: &Kind, limit: u64, at: Option<i64>) -> String {
     page_path(
         kind,
+        limit,
         at.map(|it| format!("resourceVersionMatch=Exact&resourceVersion={it}")),
     )
 }
 
-fn next_path(kind: &Kind, token: &str) -> Option<String> {
+fn next_path(kind: &Kind, limit: u64, token: &str) -> Option<String> {
     let token: String = form_urlencoded::byte_serialize(token.as_bytes()).collect();
-    (!token.is_empty()).then(|| page_path(kind, Some(format!("continue={token}"))))
+    (!token.is_empty()).then(|| page_path(kind, limit, Some(format!("continue={token}"))))
 }
 
-fn page_path(kind: &Kind, option: Option<String>) -> String {
+fn page_path(kind: &Kind, limit: u64, option: Option<String>) -> String {
     // In JSON a custom kind's token comes last, so pages would gain nothing.
-    let limit = kind.has_protobuf.then(|| format!("limit={PAGE_OBJECTS}"));
+    let limit = kind.has_protobuf.then(|| format!("limit={limit}"));
     match Vec::from_iter(limit.into_iter().chain(option)).join("&") {
         query if query.is_empty() => kind.list_path(None),
         query => format!("{}?{query}", kind.list_path(None)),
