@@ -898,6 +898,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stalled watch ended at its deadline inside a revision, and with no bookmark](deadline_ends_watch_inside_revision.md)
 - [A new build of kube-apiserver makes every informer relist](patch_release_relists_fleet.md)
 - [An informer keeps the defaults of a kube-apiserver that only forwarded reads have reached](forwarded_list_keeps_unrecorded_defaults.md)
+- [An informer keeps a canary's defaults if its list is forwarded just after that build has left the record](relist_after_removal_keeps_canarys_defaults.md)
+- [With only the API, a lost connection on an idle etcd has a kind's lists forwarded until the next write](open_seam_keeps_stale_doubt.md)
 - [A quiet etcd watch is cancelled as compacted when its member restarts](restart_cancels_quiet_etcd_watch.md) (**open**)
 - [Declaring a kind ends the watches of all others](new_kind_ends_every_watch.md) (**open**)
 

@@ -135,10 +135,7 @@ impl AsCaller<'_> {
             };
             let Failed { why, progress } = match outcome {
                 Ok(sent) => {
-                    if self.feeds_informer
-                        && sent.response.status().is_success()
-                        && !server.has_recorded_defaults.load(Relaxed)
-                    {
+                    if self.feeds_informer && sent.response.status().is_success() {
                         server.has_fed_informer.notify_one();
                     }
                     return self.screen(server, sent).await;

@@ -23,7 +23,7 @@ use rustls::pki_types::ServerName;
 use scopeguard::ScopeGuard;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use tidemark_net::{Io, Security};
+use tidemark_net::{Io, Security, is_loopback_url};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
@@ -66,7 +66,7 @@ pub struct Server {
     pub has_recorded_defaults: AtomicBool,
     /// Cancelled once that has first been looked at.
     pub was_named: CancellationToken,
-    /// Notified when it has answered an informer's read without that.
+    /// Notified when it has answered an informer's read.
     pub has_fed_informer: Notify,
     /// Whether its latest check got no answer at all. One that is only busy, or waits for etcd, gives some.
     pub(super) is_silent: watch::Sender<bool>,
@@ -168,7 +168,7 @@ impl<'a> Query<'a> {
     }
 
     /// Lets kube-apiserver compress a large answer, which only a [`Wire`](crate::kinds::Wire) can then read.
-    /// Pods take a sixth of the bytes, and two thirds more of its time.
+    /// Pods take a sixth of the bytes, and two thirds more of its time. So one on this machine is not asked to.
     pub fn compressed(self) -> Self {
         Self {
             accepts_gzip: true,
@@ -352,6 +352,9 @@ impl Server {
     fn request(&self, query: &Query<'_>) -> anyhow::Result<Request<Body>> {
         let mut request = own_message(query)?;
         *request.uri_mut() = self.uri(query.path.parse()?);
+        if query.accepts_gzip && !is_loopback_url(&self.url) {
+            (request.headers_mut()).insert(ACCEPT_ENCODING, HeaderValue::from_static("gzip"));
+        }
         Ok(request)
     }
 
@@ -652,15 +655,12 @@ pub(super) fn own_message(query: &Query<'_>) -> anyhow::Result<Request<Body>> {
         Method::PATCH => "application/merge-patch+json",
         _ => JSON,
     };
-    let mut request = Request::builder()
+    let request = Request::builder()
         .method(&query.method)
         .uri(query.path)
         .header(USER_AGENT, concat!("tidemark/", env!("CARGO_PKG_VERSION")))
         .header(VIA, OUR_MARK)
         .header(ACCEPT, query.accept);
-    if query.accepts_gzip {
-        request = request.header(ACCEPT_ENCODING, "gzip");
-    }
     Ok(match query.body {
         Some(body) => request
             .header(CONTENT_TYPE, content_type)

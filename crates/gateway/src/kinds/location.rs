@@ -93,22 +93,29 @@ pub struct Location {
 /// Fails unless `source` keeps the kind in the store.
 pub async fn locate(shared: &Shared, kind: &Kind, source: &Pinned) -> Result<Location, Failure> {
     let (mut location, refused) = tokio::try_join!(
-        find_in_store(shared, kind, source),
+        look_in(None, shared, kind, source),
         refused_fields(kind, source.server())
     )?;
     location.conduct.refused_fields = refused;
     Ok(location)
 }
 
-/// The same, but for what the server refuses.
-pub async fn find_in_store(
+/// The same, but it finds out nothing else. Even with a limit, kube-apiserver walks all keys that a list
+/// covers, which takes 35 ms for 100,000. So this lists one namespace.
+pub async fn find_in_store(shared: &Shared, kind: &Kind, source: &Pinned) -> Result<(), Failure> {
+    let namespace = kind.namespaced.then_some("default");
+    look_in(namespace, shared, kind, source).await.map(drop)
+}
+
+async fn look_in(
+    namespace: Option<&str>,
     shared: &Shared,
     kind: &Kind,
     source: &Pinned,
 ) -> Result<Location, Failure> {
     let store_revision = async || (shared.memory.store_revision().await).map_err(Failure::Unproven);
     let before = store_revision().await?;
-    let location = first_object(kind, source).await?;
+    let location = first_object(namespace, kind, source).await?;
     match (before..=store_revision().await?).contains(&location.revision) {
         true => Ok(location),
         false => Err(Failure::Found(Reason::Elsewhere)),
@@ -131,9 +138,13 @@ pub async fn confirm_override(shared: &Shared, kind: &Kind, source: &Pinned) -> 
 }
 
 /// Lists one object. That bears the current revision of the kind's etcd, even if the kind is empty.
-pub async fn first_object(kind: &Kind, source: &Pinned) -> Result<Location, Failure> {
+async fn first_object(
+    namespace: Option<&str>,
+    kind: &Kind,
+    source: &Pinned,
+) -> Result<Location, Failure> {
     // With a limit and no selector, it is answered even while the server's own cache fills.
-    let path = format!("{}?limit=1", kind.list_path(None));
+    let path = format!("{}?limit=1", kind.list_path(namespace));
     let (response, _connection) = source.open_stream(Query::get(&path, kind.accept())).await?;
     Failure::unless_ok(response.status(), "list", source.server())?;
     let warnings = Vec::from_iter(response.headers().get_all(WARNING).iter().cloned());

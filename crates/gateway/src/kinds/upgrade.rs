@@ -40,15 +40,12 @@ const LIST_PAUSE: Duration = Duration::from_millis(250);
 
 /// Asks each ready process for its defaults ahead of need, so that kinds and forwarded reads can choose among them.
 pub async fn keep_naming(shared: &Shared) {
-    let servers = Vec::from_iter(shared.servers.all());
-    if servers.len() > 1 {
-        let each = servers.into_iter().map(|it| keep_naming_one(shared, it));
-        let giving_up = async {
-            sleep(FIRST_NAMES_PATIENCE).await;
-            shared.servers.all().for_each(|it| it.was_named.cancel());
-        };
-        tokio::join!(join_all(Vec::from_iter(each)), giving_up);
-    }
+    let each = shared.servers.all().map(|it| keep_naming_one(shared, it));
+    let giving_up = async {
+        sleep(FIRST_NAMES_PATIENCE).await;
+        shared.servers.all().for_each(|it| it.was_named.cancel());
+    };
+    tokio::join!(join_all(Vec::from_iter(each)), giving_up);
 }
 
 /// It also holds unrecorded defaults that an informer has been given after all, so that their end is a removal.
@@ -63,12 +60,23 @@ async fn keep_naming_one(shared: &Shared, server: &Server) -> Infallible {
     };
     let mut held: Option<(String, watch::Receiver<Recording>)> = None;
     let (mut reports, mut has_fed_informer) = (shared.servers.reports.subscribe(), false);
+    // With nothing to choose among, its name matters only from then on.
+    if shared.servers.all().count() == 1 {
+        server.has_fed_informer.notified().await;
+        has_fed_informer = true;
+    }
     loop {
+        // Only a record from after the answer will do: informers list at the very moment of a removal.
+        let is_proven = has_fed_informer
+            && matches!(
+                timeout(NAMING_TIMEOUT, shared.memory.prove_fresh()).await,
+                Ok(Ok(()))
+            );
         let found = match server.is_ready.load(Relaxed) {
             true => (timeout(NAMING_TIMEOUT, ask(has_fed_informer)).await).unwrap_or(None),
             false => None,
         };
-        has_fed_informer &= found.is_none();
+        has_fed_informer &= found.is_none() || !is_proven;
         (server.has_recorded_defaults).store(matches!(found, Some((_, true, _))), Relaxed);
         if found.is_some() {
             server.was_named.cancel();

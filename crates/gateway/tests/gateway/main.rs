@@ -6,6 +6,7 @@ mod audit;
 mod authorities;
 mod fallback;
 mod floors;
+mod forwarded_lists;
 mod kinds;
 mod long_past;
 mod memory;

@@ -88,7 +88,9 @@ impl KindUpstream {
             }
             misses = 0;
             let seam = self.seams.oldest();
-            let Seam { revision, doubt } = seam.unwrap_or(Seam {
+            // A list at the position also clears the doubts that have come since its seam.
+            let earlier = seam.filter(|it| it.revision < position());
+            let Seam { revision, doubt } = earlier.unwrap_or(Seam {
                 revision: position(),
                 doubt,
             });
