@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::showing::{List, Replayed, Unfetched, WatchCache};
+use crate::showing::{Change, List, Replayed, Unfetched, WatchCache};
 
 /// All that such a cache needs to keep one history of a kind.
 pub struct Reflection {
@@ -56,8 +56,9 @@ pub type Held = Box<dyn FnOnce(List) -> BoxFuture<'static, bool> + Send>;
 /// kube-apiserver's answers about one kind.
 #[async_trait::async_trait]
 pub trait Upstream: WatchCache {
-    /// The objects exactly at `revision`, unless several attempts fail.
-    async fn list_at(&self, revision: i64) -> Result<List, Unfetched>;
+    /// The objects exactly at `revision`, unless several attempts fail. It may leave out those that none of
+    /// the `later` changes touches.
+    async fn list_at(&self, revision: i64, later: &[Change]) -> Result<List, Unfetched>;
 
     /// How many replays have failed without an answer. Those say nothing of what kube-apiserver remembers.
     fn unanswered_replays(&self) -> u64;
@@ -65,6 +66,9 @@ pub trait Upstream: WatchCache {
     /// Whether the latest replay ran to its timeout without a bookmark, as for a kind with no watch cache.
     /// Then nothing shows that it has brought all changes.
     fn lacks_bookmarks(&self) -> bool;
+
+    /// Whether a consistent list has lately been slow at kube-apiserver, as it is while its watch cache lags.
+    fn is_lagging(&self) -> bool;
 
     /// A revision that the news makes listable, at or above that of every write which was acknowledged
     /// before this call. `None` if there is no proof of one within a few seconds.

@@ -9,7 +9,7 @@ use axum::body::Body;
 use futures::future::BoxFuture;
 use http::header::{VIA, WARNING};
 use http::request::Parts;
-use http::{Response, StatusCode};
+use http::{Method, Response, StatusCode};
 use tidemark_net::{Account, Connection, Peer, Permit, State, Usage};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -33,6 +33,7 @@ use crate::pages::with_their_token;
 use crate::passed_watch::Fence;
 use crate::reflection::NotProven;
 use crate::refusal::Refusal;
+use crate::resume_points::kind_of;
 use crate::returned::WHY_REFUSED;
 use crate::route::{Finding, Next, Why, route};
 use crate::visit::Visit;
@@ -174,8 +175,9 @@ impl Gateway {
             watch,
             resume: None,
             fence: None,
-            feeds_informer: (visit.read)
-                .is_some_and(|it| it.verb != Verb::Get && self.routes.may_have_floor(it)),
+            // One that impersonates is no plain read.
+            feeds_informer: request.method == Method::GET
+                && kind_of(request).is_some_and(|it| self.routes.may_have_floor(&it)),
         };
         // A later page may be refused because its kind's CRD cannot be read, which shows that there is one.
         let is_revealing = |refusal: &Refusal| {

@@ -113,6 +113,22 @@ impl KindArchive {
     }
 }
 
+/// The list of one name. More options can follow.
+pub fn list_path_of_one(kind: &Kind, namespace: &str, name: &[u8]) -> String {
+    let encode = |text: &[u8]| percent_encode(text, NON_ALPHANUMERIC).to_string();
+    let escape = |byte: &u8| {
+        br"\,="
+            .contains(byte)
+            .then_some(b'\\')
+            .into_iter()
+            .chain([*byte])
+    };
+    let name = Vec::from_iter(name.iter().flat_map(escape));
+    let namespace = kind.namespaced.then(|| encode(namespace.as_bytes()));
+    let list = kind.list_path(namespace.as_deref());
+    format!("{list}?fieldSelector=metadata.name%3D{}", encode(&name))
+}
+
 #[async_trait::async_trait]
 impl Archive for KindArchive {
     async fn fetch(
@@ -121,18 +137,7 @@ impl Archive for KindArchive {
         name: &[u8],
         revision: i64,
     ) -> Result<Version, Unfetched> {
-        let encode = |text: &[u8]| percent_encode(text, NON_ALPHANUMERIC).to_string();
-        let escape = |byte: &u8| {
-            br"\,="
-                .contains(byte)
-                .then_some(b'\\')
-                .into_iter()
-                .chain([*byte])
-        };
-        let name = Vec::from_iter(name.iter().flat_map(escape));
-        let namespace = self.kind.namespaced.then(|| encode(namespace.as_bytes()));
-        let list = self.kind.list_path(namespace.as_deref());
-        let newest = format!("{list}?fieldSelector=metadata.name%3D{}", encode(&name));
+        let newest = list_path_of_one(&self.kind, namespace, name);
         let exact = format!("{newest}&resourceVersionMatch=Exact&resourceVersion={revision}");
         let fetching = async {
             match self.list_one(&exact).await {

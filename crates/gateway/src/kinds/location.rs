@@ -127,9 +127,9 @@ async fn look_in(
 /// still on the etcd which the store was copied from.
 pub async fn confirm_override(shared: &Shared, kind: &Kind, source: &Pinned) -> bool {
     let (memory, restores) = (&shared.memory, shared.memory.restores());
-    find_in_store(shared, &Kind::namespaces(), source).await.is_ok()
+    look_in(None, shared, &Kind::namespaces(), source).await.is_ok()
         && matches!(
-            find_in_store(shared, kind, source).await,
+            look_in(None, shared, kind, source).await,
             Err(Failure::Found(Reason::Elsewhere))
         )
         && memory.restores() == restores

@@ -46,12 +46,12 @@ pub async fn look_back(
     if let Some(last) = found.changes.last().map(|it| it.version.revision) {
         // As late as possible, since etcd may have compacted the floor itself.
         let mut first = found.changes[0].version.revision;
-        let mut list = upstream.list_at(first - 1).await;
+        let mut list = upstream.list_at(first - 1, &found.changes).await;
         // Only the margin may have been compacted.
         if matches!(list, Err(Unfetched::Compacted)) && (first..last).contains(&wanted) {
             found.changes.retain(|it| it.version.revision > wanted);
             (floor, first) = (wanted, found.changes[0].version.revision);
-            list = upstream.list_at(first - 1).await;
+            list = upstream.list_at(first - 1, &found.changes).await;
         }
         // A list that fails rules out at most the resumes that need it.
         let lowest_without_events = match list {

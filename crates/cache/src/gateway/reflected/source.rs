@@ -20,6 +20,8 @@ use super::writer::Writer;
 
 /// How long a read waits for the kind's list and its barrier together.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Reading so many pods from etcd takes kube-apiserver half a second.
+const COSTLY_SCAN_OBJECTS: usize = 10_000;
 const ENDED: Refusal = Refusal::NotYet("the cache is listing this kind again");
 
 pub struct Reflected {
@@ -105,7 +107,18 @@ impl Reflected {
             let mut since = self.unproven_since.lock();
             *since = view.is_none().then(|| since.unwrap_or(began));
         }
-        view.ok_or(Refusal::PassOn)
+        view.ok_or_else(|| self.refusal_of_late_read())
+    }
+
+    /// A forwarded list would wait for the same watch cache. Kubernetes 1.34 then reads the whole kind from
+    /// etcd, whatever the selector, and a few such lists keep that cache from ever catching up.
+    fn refusal_of_late_read(&self) -> Refusal {
+        let view = self.history.view();
+        let may_be_large = !view.has_state || view.head.records().len() >= COSTLY_SCAN_OBJECTS;
+        match may_be_large && (self.upstream.as_ref()).is_some_and(|it| it.is_lagging()) {
+            true => Refusal::NotYet("kube-apiserver's watch cache lags behind etcd"),
+            false => Refusal::PassOn,
+        }
     }
 
     /// The same for a client, whose wait is counted.

@@ -28,6 +28,7 @@ struct Model {
     remembers_from: i64,
     compacted_below: i64,
     lacks_bookmarks: bool,
+    is_lagging: bool,
     lists: AtomicUsize,
 }
 
@@ -76,7 +77,7 @@ impl WatchCache for Model {
 
 #[async_trait::async_trait]
 impl Upstream for Model {
-    async fn list_at(&self, revision: i64) -> Result<List, Unfetched> {
+    async fn list_at(&self, revision: i64, _: &[Change]) -> Result<List, Unfetched> {
         self.lists.fetch_add(1, Relaxed);
         (revision >= self.compacted_below)
             .then(|| list(revision))
@@ -89,6 +90,10 @@ impl Upstream for Model {
 
     fn lacks_bookmarks(&self) -> bool {
         self.lacks_bookmarks
+    }
+
+    fn is_lagging(&self) -> bool {
+        self.is_lagging
     }
 
     async fn pass_barrier(&self) -> Option<i64> {
@@ -219,6 +224,31 @@ async fn a_read_that_is_not_proven_is_left_to_kube_apiserver() {
     } = Followed::new(Model::default(), 0);
     assert!(kind.position(Age::Any).await.is_ok());
     assert_eq!(kind.position(Age::Fresh).await.err(), Some(Refusal::PassOn));
+}
+
+#[tokio::test]
+async fn a_large_kind_is_not_left_to_a_kube_apiserver_whose_watch_cache_lags() {
+    for (is_lagging, added, is_passed_on) in [
+        (true, 0, true),
+        (false, 10_000, true),
+        (true, 10_000, false),
+    ] {
+        let model = Model {
+            is_lagging,
+            ..Model::default()
+        };
+        let Followed { kind, news, .. } = Followed::new(model, 0);
+        for nth in 1..=added {
+            news.send(News::Watched(written(nth + 3, START + nth)))
+                .await
+                .unwrap();
+        }
+        kind.history
+            .wait_until(|it| it.revision().0 == START + added)
+            .await;
+        let refusal = kind.position(Age::Fresh).await.err().unwrap();
+        assert_eq!(refusal == Refusal::PassOn, is_passed_on);
+    }
 }
 
 #[tokio::test]

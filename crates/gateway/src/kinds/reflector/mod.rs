@@ -15,6 +15,7 @@ mod replay;
 mod requests;
 mod seams;
 mod survey;
+mod touched;
 mod upstream;
 
 use std::sync::Arc;

@@ -15,6 +15,7 @@ use futures::StreamExt;
 use futures::future::select_all;
 use futures::stream::FuturesUnordered;
 use http::StatusCode;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -35,8 +36,11 @@ use crate::showing::Replayed;
 
 /// The least time between two probes on one connection. Each costs kube-apiserver about 1 ms.
 pub const PROBE_GAP: Duration = Duration::from_millis(20);
-/// A connection whose probe takes longer is replaced, since its process may be frozen.
+/// A connection that answers nothing for this long is replaced, since its process may be frozen.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A probe that takes this long is waiting for a watch cache that lags, if its process runs at all.
+const SLOW_PROBE: Duration = Duration::from_secs(1);
+const SLOW_PROBE_MEMORY: Duration = Duration::from_secs(15);
 /// A read that has waited this long is taken to need a bookmark.
 const SLOW: Duration = Duration::from_millis(50);
 /// No read waits at the barrier for longer.
@@ -60,6 +64,7 @@ pub struct Prover {
     /// Only a custom kind has one.
     definition: Option<Arc<Definition>>,
     state: watch::Sender<State>,
+    last_slow_probe: Mutex<Option<Instant>>,
 }
 
 /// Why no read can pass any more.
@@ -92,6 +97,7 @@ impl Prover {
             may_list_services: true.into(),
             definition,
             state,
+            last_slow_probe: Mutex::default(),
         }
     }
 
@@ -212,8 +218,8 @@ impl Prover {
             let pause = sleep(PROBE_GAP);
             if let Some(link) = self.link(slot) {
                 let probe = self.with_barrier(Barrier::send_probe);
-                match timeout(PROBE_TIMEOUT, self.probe(&link)).await {
-                    Ok(Ok((revision, reading))) => {
+                match self.probe_while_alive(&link).await {
+                    Some(Ok((revision, reading))) => {
                         self.with_barrier(|it| it.check_history(probe.position, revision));
                         if let Some((definition, reading)) = self.definition.as_ref().zip(reading)
                             && definition.confirm(reading).await.is_err()
@@ -224,17 +230,45 @@ impl Prover {
                             served = probe.serves;
                         }
                     }
-                    Err(_) | Ok(Err(Failure::Unanswered(_))) => self.spread.discard(slot, &link),
-                    Ok(Err(Failure::Found(Reason::Unlistable(_))))
+                    None | Some(Err(Failure::Unanswered(_))) => self.spread.discard(slot, &link),
+                    Some(Err(Failure::Found(Reason::Unlistable(_))))
                         if timeout(PROBE_TIMEOUT, self.is_forbidden(&link)).await == Ok(true) =>
                     {
                         return;
                     }
-                    Ok(Err(_)) => sleep(super::RETRY).await,
+                    Some(Err(_)) => sleep(super::RETRY).await,
                 }
             }
             pause.await;
         }
+    }
+
+    /// `None` if the process seems frozen. One whose watch cache only lags answers other requests at once,
+    /// and a probe on a new connection would wait as long again.
+    async fn probe_while_alive(
+        &self,
+        link: &Link,
+    ) -> Option<Result<(i64, Option<Reading>), Failure>> {
+        let giving_up = async {
+            sleep(SLOW_PROBE).await;
+            *self.last_slow_probe.lock() = Some(Instant::now());
+            let patience = PROBE_TIMEOUT - SLOW_PROBE;
+            let (answer, ()) = tokio::join!(
+                timeout(patience, self.watch_cache_revision(link)),
+                sleep(patience)
+            );
+            if let Ok(Some(_)) = answer {
+                sleep(BARRIER_TIMEOUT - PROBE_TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            outcome = self.probe(link) => Some(outcome),
+            () = giving_up => None,
+        }
+    }
+
+    pub fn has_had_slow_probe(&self) -> bool {
+        (self.last_slow_probe.lock()).is_some_and(|it| it.elapsed() < SLOW_PROBE_MEMORY)
     }
 
     async fn probe(&self, link: &Link) -> Result<(i64, Option<Reading>), Failure> {

@@ -12,13 +12,13 @@ use super::RETRY;
 use super::prover::{Prover, STANDSTILL_GAP};
 use super::requests::{check_schema, dial_and_probe, probe, revision_of, watch_cache_revision};
 use super::seams::Seams;
+use super::touched::list_touched;
 use crate::apiservers::{Dedicated, Pinned};
 use crate::kinds::archive::KindArchive;
-use crate::kinds::listing::list_on;
 use crate::kinds::location::Failure;
 use crate::kinds::schema::Shape;
 use crate::reflection::{Held, News, Upstream};
-use crate::showing::{List, Unfetched};
+use crate::showing::{Change, List, Unfetched};
 
 /// Each may reach another process. One that has just started remembers less than the others.
 pub const ATTEMPTS: usize = 3;
@@ -139,10 +139,11 @@ impl KindUpstream {
 
 #[async_trait::async_trait]
 impl Upstream for KindUpstream {
-    async fn list_at(&self, revision: i64) -> Result<List, Unfetched> {
+    async fn list_at(&self, revision: i64, later: &[Change]) -> Result<List, Unfetched> {
         for _ in 0..ATTEMPTS {
             if let Ok(Some(mut connection)) = self.connect().await
-                && let Ok(list) = list_on(&mut connection, &self.archive.kind, revision, None).await
+                && let Ok(list) =
+                    list_touched(&mut connection, &self.archive.kind, revision, later).await
             {
                 return list.ok_or(Unfetched::Compacted);
             }
@@ -157,6 +158,10 @@ impl Upstream for KindUpstream {
 
     fn lacks_bookmarks(&self) -> bool {
         self.lacks_bookmarks.load(Relaxed)
+    }
+
+    fn is_lagging(&self) -> bool {
+        self.prover.has_had_slow_probe()
     }
 
     async fn pass_barrier(&self) -> Option<i64> {
