@@ -86,7 +86,11 @@ def after_removal(rig, is_followed=True):
     for it in informers:
         print("  listed:", [(revision, "old" if held == old else "canary") for revision, held in it.lists])
     wrong = [it.lists[-1] for it in informers if it.lists[-1][1] != old]
-    return [f"{len(wrong)} of {len(informers)} informers hold {wrong[0][1]} from {wrong[0][0]} with no 410, and every server lists {old}"] if wrong else []
+    return (
+        [f"{len(wrong)} of {len(informers)} informers hold {wrong[0][1]} from {wrong[0][0]} with no 410, and every server lists {old}"]
+        if wrong
+        else []
+    )
 
 
 def only_forwarded(rig):
