@@ -11,6 +11,7 @@ The code is `crates/etcd/src/renewals/`. This supersedes the resends that [an ea
 | The path that answered goes first from then on, and those before it are dialled anew when their turn comes again | Otherwise each renewal pays the 250 ms, and a spare connection may be lost unnoticed |
 | Every server on the way resends | Only the cache in the middle of a chain can leave its own lost connection |
 | A member asks the other members in turn for its own clients. The call names its position, so no other history takes it | Its link to the leader may be the only one that is down |
+| A member sends one stream's late renewals on in one call | [A call for each](bugs/starved_member_ends_leases.md) cost ten times as much as a renewal |
 | At a cache, `hasleader` ends a stream only when the cache has no proof and its attempts have failed | A cache that compares or copies has no proof, and can renew |
 | A renewal that the caller may not make gets a TTL of 0. The stream ends with `PermissionDenied` only once the client has closed its side | A client has one stream for all its leases |
 

@@ -4,6 +4,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Lost data
 
+- [A member with hardly any processor time lets renewed leases end](starved_member_ends_leases.md) (**open**)
 - [After a rollback of etcd, a compare with a lost version outside the prefix replaces a confirmed write](lost_write_outside_prefix_passes_compare.md) (**open**)
 - [A renewal that waited for etcd's list ended its client's other leases](other_lease_ends_granters_lease.md)
 - [A grown store's first flags revive it as a lone store](first_flags_revive_grown_store.md)

@@ -55,8 +55,20 @@ impl<'a> Delivery<'a> {
         path: &'static str,
         request: &impl Message,
     ) -> Result<Self, WriteError> {
+        Self::of_stream(upstream, lane, path, std::slice::from_ref(request))
+    }
+
+    /// A call that sends all of `requests`, and then closes its side.
+    pub fn of_stream(
+        upstream: &'a dyn Upstream,
+        lane: Lane<'a>,
+        path: &'static str,
+        requests: &[impl Message],
+    ) -> Result<Self, WriteError> {
         let mut framed = Vec::new();
-        grpc::put_message(&mut framed, request).map_err(WriteError::Refused)?;
+        for request in requests {
+            grpc::put_message(&mut framed, request).map_err(WriteError::Refused)?;
+        }
         Ok(Self {
             upstream,
             lane,
@@ -233,7 +245,23 @@ pub async fn only_message(answer: Answer, store: StoreKind) -> Result<Vec<u8>, W
 }
 
 pub fn decode<A: Message + Default>(framed: Vec<u8>) -> Result<A, Status> {
-    A::decode(Bytes::from(framed).slice(grpc::PREFIX_BYTES..)).map_err(|error| {
-        Status::internal(format!("tidemark: upstream's answer is malformed: {error}"))
-    })
+    A::decode(Bytes::from(framed).slice(grpc::PREFIX_BYTES..)).map_err(malformed)
+}
+
+/// The whole messages of a streamed answer, whatever status it ends with.
+pub async fn all_messages<A: Message + Default>(answer: Answer) -> Result<Vec<A>, Status> {
+    let body = answer.into_body().collect().await.map_err(unreachable)?;
+    let (framed, mut messages) = (body.to_bytes(), Vec::new());
+    let mut rest = &framed[..];
+    while let Some(([0, length @ ..], after)) = rest.split_first_chunk::<{ grpc::PREFIX_BYTES }>()
+        && let Some((message, after)) = after.split_at_checked(u32::from_be_bytes(*length) as usize)
+    {
+        messages.push(A::decode(message).map_err(malformed)?);
+        rest = after;
+    }
+    Ok(messages)
+}
+
+fn malformed(error: prost::DecodeError) -> Status {
+    Status::internal(format!("tidemark: upstream's answer is malformed: {error}"))
 }

@@ -1,8 +1,12 @@
 //! A member that is not serving passes writes on. They must never reach another cluster.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use axum::extract::Request;
+use axum::middleware::map_request;
+use futures::{StreamExt, TryStreamExt};
 use tidemark_consensus::{Config, Disk, MemoryDisk};
 use tidemark_mvcc::Machine;
 use tidemark_net::{Listener, Security, SecurityArgs};
@@ -47,6 +51,8 @@ fn config(members: &[(&str, &str)], seed: u64) -> Config {
 
 struct Member {
     kv: KvClient<Channel>,
+    /// How many streams of renewals it has been sent.
+    renewal_calls: Arc<AtomicUsize>,
     _running: AbortOnDropHandle<()>,
 }
 
@@ -67,13 +73,24 @@ impl Member {
             dialer,
             never.clone(),
         );
+        let renewal_calls = Arc::new(AtomicUsize::new(0));
+        let counted = renewal_calls.clone();
+        let routes = routes.layer(map_request(move |request: Request| {
+            let is_renewal = request.uri().path().ends_with("/LeaseKeepAlive");
+            counted.fetch_add(is_renewal.into(), Ordering::Relaxed);
+            std::future::ready(request)
+        }));
         let running = async {
             let (ran, served) = tokio::join!(run, tidemark_net::serve(listener, routes, never));
             ran.unwrap();
             served.unwrap();
         };
         let _running = AbortOnDropHandle::new(tokio::spawn(running));
-        Self { kv, _running }
+        Self {
+            kv,
+            renewal_calls,
+            _running,
+        }
     }
 
     async fn put(&self) -> Result<(), Status> {
@@ -196,6 +213,26 @@ async fn a_stalled_member_takes_a_new_stream_of_renewals_that_needs_a_leader() {
         sleep(Duration::from_millis(100)).await;
     }
     panic!("every stream was refused");
+}
+
+#[tokio::test]
+async fn a_member_passes_many_renewals_on_in_few_calls_and_answers_each() {
+    const RENEWALS: usize = 3000;
+    let (members, stalled, lease) = with_stalled_member().await;
+    // No lease has the id 0.
+    let ids = Vec::from_iter((0..RENEWALS).map(|nth| if nth == 100 { 0 } else { lease }));
+    let renewals = futures::stream::iter(ids.clone()).map(|id| LeaseKeepAliveRequest { id });
+    let answers = LeaseClient::new(stalled).lease_keep_alive(renewals).await;
+    let answers = answers.unwrap().into_inner().map_ok(|it| (it.id, it.ttl));
+    let expected = ids
+        .iter()
+        .map(|&id| (id, if id == lease { 600 } else { 0 }));
+    assert_eq!(
+        answers.try_collect::<Vec<_>>().await.unwrap(),
+        Vec::from_iter(expected)
+    );
+    let calls = members.map(|it| it.renewal_calls.load(Ordering::Relaxed));
+    assert!(calls[1] + calls[2] < RENEWALS / 2, "{calls:?}");
 }
 
 #[tokio::test]

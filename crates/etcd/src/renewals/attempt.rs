@@ -9,7 +9,7 @@ use tonic::{Code, Status};
 use super::{KEEP_ALIVE, Outcome};
 use crate::backend::{Backend, Store};
 use crate::call::Call;
-use crate::delivery::{Answer, Delivery, decode, no_server, only_message};
+use crate::delivery::{Answer, Delivery, all_messages, decode, no_server, only_message};
 use crate::route::Route;
 use crate::upstream::{Expected, Lane, Target, Upstream};
 
@@ -42,6 +42,7 @@ fn outcome_of(
 /// One path to another server.
 pub struct Attempt<'a, B> {
     pub call: &'a Call<B>,
+    pub path: usize,
     upstream: &'a dyn Upstream,
     lane: Lane<'static>,
     route: Route,
@@ -66,6 +67,7 @@ impl<'a, B: Backend> Attempt<'a, B> {
         }
         Some(Self {
             call,
+            path,
             upstream,
             lane,
             route,
@@ -81,7 +83,7 @@ impl<'a, B: Backend> Attempt<'a, B> {
     pub(super) async fn renew(&self, request: LeaseKeepAliveRequest) -> Result<Outcome, Status> {
         self.call.method.passed_on.inc();
         // A refusal of the stream itself concerns this server's rights, and not the lease.
-        let (answer, _target) = self.send(self.route, KEEP_ALIVE, request).await?;
+        let (answer, _target) = self.send(self.route, KEEP_ALIVE, &[request]).await?;
         match self.read(answer).await {
             // Only a server whose history is known to be the cache's may say that a lease has ended.
             Ok(LeaseKeepAliveResponse { ttl: ..=0, .. })
@@ -91,6 +93,16 @@ impl<'a, B: Backend> Attempt<'a, B> {
             }
             answer => outcome_of(request, answer),
         }
+    }
+
+    /// Sends `requests` in one call. Some may get no answer.
+    pub async fn renew_many(
+        &self,
+        requests: &[LeaseKeepAliveRequest],
+    ) -> Result<Vec<LeaseKeepAliveResponse>, Status> {
+        self.call.method.passed_on.inc();
+        let (answer, _target) = self.send(self.route, KEEP_ALIVE, requests).await?;
+        all_messages(answer).await
     }
 
     /// Makes a unary call, once. The caller never sees its answer, which may therefore name secrets.
@@ -103,7 +115,7 @@ impl<'a, B: Backend> Attempt<'a, B> {
             spares_secrets: false,
             ..self.route
         };
-        let (answer, _target) = self.send(route, method, request).await?;
+        let (answer, _target) = self.send(route, method, &[request]).await?;
         self.read(answer).await
     }
 
@@ -111,9 +123,9 @@ impl<'a, B: Backend> Attempt<'a, B> {
         &self,
         route: Route,
         method: &'static str,
-        request: impl Message,
+        requests: &[impl Message],
     ) -> Result<(Answer, Target), Status> {
-        let mut delivery = Delivery::new(self.upstream, self.lane, method, &request)?;
+        let mut delivery = Delivery::of_stream(self.upstream, self.lane, method, requests)?;
         let sending = delivery.attempt(route, Instant::now(), |_| std::future::pending());
         Ok(sending.await?)
     }

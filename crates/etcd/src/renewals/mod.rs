@@ -2,9 +2,10 @@
 //!
 //! They share no queue and no connection with other calls, and need no proof that a cache is fresh.
 //! This file serves a client's stream, [`resend`] gets each renewal to a server that takes it, and
-//! [`attempt`] sends it once.
+//! [`attempt`] sends it once. A member sends its late ones on in [`batches`].
 
 mod attempt;
+mod batches;
 mod granter;
 mod resend;
 mod rights;
@@ -22,6 +23,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
+use self::batches::Batches;
 use crate::access;
 use crate::backend::Backend;
 use crate::call::Call;
@@ -96,6 +98,7 @@ async fn renew_all<B: Backend>(
     writer: &mut ResponseWriter,
 ) -> Result<(), Status> {
     let own_places = &Arc::new(Semaphore::new(RENEWALS_PER_STREAM));
+    let batches = &Arc::new(Batches::default());
     let started = stream::try_unfold(requests, |mut requests| async move {
         let Some(request) = requests.next(RENEWAL_BYTES).await? else {
             return Ok::<_, Status>(None);
@@ -105,7 +108,7 @@ async fn renew_all<B: Backend>(
             own = own_places.clone().acquire_owned() => own,
             spare = renewals.spare_places.clone().acquire_owned() => spare,
         };
-        let task = start(call.clone(), renewals.clone(), request).await;
+        let task = start(call.clone(), renewals.clone(), batches.clone(), request).await;
         let outcome = task.unwrap_or_else(|_| Err(Error::Stopped.into()));
         let began = Instant::now();
         let outcome = outcome.map(move |it| Ok::<_, Status>((it, began, place)));
@@ -162,13 +165,14 @@ async fn keep_place<F: Future + Unpin>(
 async fn start<B: Backend>(
     call: Arc<Call<B>>,
     renewals: Arc<Renewals>,
+    batches: Arc<Batches>,
     request: LeaseKeepAliveRequest,
 ) -> AbortOnDropHandle<Result<Outcome, Status>> {
     let (note_seat, has_seat) = tokio::sync::oneshot::channel();
     let task = AbortOnDropHandle::new(tokio::spawn(Box::pin(async move {
         let _seat = renewals.seats.wait_for(call.flow, 1).await;
         _ = note_seat.send(());
-        resend::until_answered(&call, &renewals, request).await
+        resend::until_answered(&call, &renewals, &batches, request).await
     })));
     _ = has_seat.await;
     task

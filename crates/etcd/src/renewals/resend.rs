@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tonic::{Code, Status};
 
 use super::attempt::{Attempt, renew_locally};
+use super::batches::Batches;
 use super::rights::may_renew;
 use super::{Outcome, Renewals};
 use crate::backend::{Authority, Backend, Store};
@@ -33,13 +34,14 @@ const EARLY: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(20);
 
 pub async fn until_answered<B: Backend>(
-    call: &Call<B>,
+    call: &Arc<Call<B>>,
     renewals: &Renewals,
+    batches: &Arc<Batches>,
     request: LeaseKeepAliveRequest,
 ) -> Result<Outcome, Status> {
     match &call.front.authority {
         Authority::Upstream(upstream) => at_cache(call, &**upstream, renewals, request).await,
-        Authority::Local(store) => at_member(call, store, request).await,
+        Authority::Local(store) => at_member(call, store, batches, request).await,
     }
 }
 
@@ -61,15 +63,6 @@ async fn at_cache<B: Backend>(
             return Ok(Outcome::Denied(id));
         }
     }
-    renew_at(call, upstream, first_path, request).await
-}
-
-async fn renew_at<B: Backend>(
-    call: &Call<B>,
-    upstream: &dyn Upstream,
-    first_path: &AtomicUsize,
-    request: LeaseKeepAliveRequest,
-) -> Result<Outcome, Status> {
     by_any_path(call, upstream, first_path, |attempt| async move {
         attempt.renew(request).await
     })
@@ -104,28 +97,29 @@ async fn by_any_path<'a, B: Backend, T, F: Future<Output = Result<T, Status>>>(
 /// A member's own link to the leader may be the trouble, so it asks the others in turn too. A server
 /// that has passed the renewal on does that itself.
 async fn at_member<B: Backend>(
-    call: &Call<B>,
+    call: &Arc<Call<B>>,
     store: &Arc<dyn Store>,
+    batches: &Arc<Batches>,
     request: LeaseKeepAliveRequest,
 ) -> Result<Outcome, Status> {
     if store.is_stalled()
         && call.route.hops == 0
         && let Some(others) = store.other_members()
     {
-        return Box::pin(renew_at(call, &*others, &AtomicUsize::new(0), request)).await;
+        let send = |attempt: Attempt<'_, B>| batches.renew(call, &others, attempt.path, request);
+        return Box::pin(by_any_path(call, &*others, &AtomicUsize::new(0), send)).await;
     }
     let mut attempts = 0..;
     race(call, 1, || {
         let nth: usize = attempts.next().expect("it has no end");
         let others = (nth > 0 && call.route.hops == 0).then(|| store.other_members());
         async move {
-            let others = others.flatten();
-            let elsewhere = others.as_deref().and_then(|others| {
+            let elsewhere = others.flatten().and_then(|others| {
                 let path = (nth % (others.server_count() + 1)).checked_sub(1)?;
-                Attempt::by(call, others, path)
+                Some((others, path))
             });
             match elsewhere {
-                Some(attempt) => Box::pin(attempt.renew(request)).await,
+                Some((others, path)) => batches.renew(call, &others, path, request).await,
                 None => renew_locally(call, &**store, request).await,
             }
         }

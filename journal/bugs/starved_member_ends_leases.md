@@ -1,0 +1,28 @@
+# A member with hardly any processor time lets renewed leases end
+
+Status: open.
+
+**Found by** tracing one failure of `slow_follower_ends_many_leases`, which lost 430 leases on a debug build at a load near 200.
+
+**How it shows.** One client renews 4,000 leases of 3 s once a second at a follower. With a seventieth of a core, that follower answers too few, and leases end although the client was never late.
+The client gets no answer to those renewals, so it can know.
+
+**Cause.** The renewals wait unread in their stream. The leader's own commits are prompt, so it goes on counting (`crates/store/src/expiry.rs`). A frozen member does the same to its clients.
+
+Our resends made this far more likely. A renewal that was 250 ms late went to another member in a call of its own, which cost ten times as much as the renewal. A member that was late for want of
+processor time thus fell further behind.
+
+**Mended in part.** A stream's late renewals now go on together (`crates/etcd/src/renewals/batches.rs`). These are single runs on a busy machine, with optimized builds:
+
+@TABLE@
+
+**Test.** `a_member_passes_many_renewals_on_in_few_calls_and_answers_each`, and `bugs/scripts/starved_member_ends_leases.py` for what is left.
+
+**Not built.** A member could tell the leader that it is behind, and the leader could stop counting. But then one sick follower, or one client that floods, would keep every lease of the store from ending,
+and every lock from passing on. A limit on that pause would only move the threshold, and it would not help renewals that wait at a cache.
+
+**A wrong guess.** We first suspected slow commits, of which the leader counts up to 2 s each. With syncs of 0.4 to 1.5 s on all members, no run lost any of 4,000 leases, and with 0.7 and 1 s none of 12,000.
+
+**The earlier script** shared one Python process between its renewer and 16 threads of grants, and wrote each renewal by itself. Its rounds took up to 0.44 s while those ran, for 0.04 s of work, and never lacked
+the server's credit. We did not see again the 3.9 s that had spoilt its set-up on an idle machine. It could not tell its own lateness from the store's, so we cannot say which lost the 430.
+The renewer is now a process of its own, and a script gives no verdict if that was late (`bugs/rigs/renewer.py`).
