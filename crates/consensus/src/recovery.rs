@@ -10,6 +10,8 @@ use crate::MemberId;
 use crate::wire::{Membership, Position, Promises, Report};
 
 pub const OVERRULE_HINT: &str = "if they are gone for good, see `tidemark overrule --help`";
+const SAFE_WAYS: &str = "to lose nothing, start them; or, for fewer than half of the voters, start \
+    an empty member of that name, and run `tidemark member disk-lost` at its URL";
 
 /// How far a member has come in proving its disk.
 #[derive(Clone, Debug, PartialEq)]
@@ -141,7 +143,7 @@ impl Poll<'_> {
             false => "",
         };
         Err(format!(
-            "waiting for {}: this member's disk could be an old copy, and only they could tell{removal}; {OVERRULE_HINT}",
+            "waiting for {}: this member's disk could be an old copy, and only they could tell{removal}; {SAFE_WAYS}; failing that, {OVERRULE_HINT}",
             self.membership.names(absent)
         ))
     }

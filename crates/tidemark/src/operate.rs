@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::transport::Channel;
 
-use crate::endpoints::{ANSWER_TIMEOUT, Endpoints, explain};
+use crate::endpoints::{ANSWER_TIMEOUT, Endpoints, explain, fetch};
 use crate::order;
 use crate::resolve::{Survey, parse_history};
 
@@ -73,6 +73,9 @@ pub enum Member {
     /// Remove a member. If it is running, it stops
     #[command(after_help = "Example:\n  tidemark member remove store-2")]
     Remove(Existing),
+    /// Take the vote from a stopped member until it is back, so that the others can restart without it
+    #[command(after_help = "Example:\n  tidemark member suspend store-2")]
+    Suspend(Existing),
     /// Tell a member with an empty directory that its disk is gone for good, if it waits for that
     #[command(
         after_help = "Example:\n  tidemark member disk-lost --endpoints https://10.0.0.2:7400"
@@ -246,6 +249,7 @@ pub async fn member(command: Member) -> anyhow::Result<()> {
             let id = members.id_of(&existing.member)?;
             print(&members.remove(id).await?)
         }
+        Member::Suspend(existing) => suspend(existing).await,
         Member::Replace { lost, newcomer } => {
             let (mut members, id) = lost.find().await?;
             members.check_is_new(&newcomer, Some(id))?;
@@ -265,6 +269,31 @@ pub async fn member(command: Member) -> anyhow::Result<()> {
             print_how_to_start(&added, newcomer)
         }
     }
+}
+
+/// Removes the member and adds it again. It then joins as a new member does, but keeps its data. See
+/// journal/maintenance.md.
+async fn suspend(Existing { member, cluster }: Existing) -> anyhow::Result<()> {
+    let cluster = cluster.locate()?;
+    let mut members = Members::listed_by(cluster.connect_for_members().await?, true).await?;
+    let id = members.id_of(&member)?;
+    let listed = members.list.iter().find(|it| it.id == id);
+    let listed = listed.expect("its id is from this list");
+    ensure!(!listed.is_learner, "{member} has no vote");
+    let (name, url) = (listed.name.clone(), listed.peer_ur_ls.concat());
+    let asking = fetch(&cluster.security, &url, "/livez");
+    ensure!(
+        asking.await.is_err(),
+        "{member} is running, and would get its vote back at once; stop it first"
+    );
+    members.remove(id).await?;
+    let finish = format!("{member} is removed; finish with `tidemark member add {name} {url}`");
+    let added = members.add(&Newcomer { name, url }, false).await;
+    print(&added.context(finish)?)?;
+    Ok(writeln!(
+        stdout(),
+        "Start {member} as before. It votes again once it has caught up."
+    )?)
 }
 
 struct Members {

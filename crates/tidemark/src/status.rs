@@ -236,10 +236,37 @@ async fn store_rows(security: &Security, endpoints: &[String]) -> Vec<Row> {
     for member in &members {
         report_if_missed(member, endpoints, &mut answers);
     }
-    answers
-        .into_iter()
-        .map(|(answer, url)| store_row(url, answer, &members))
-        .collect()
+    let exposed = exposing_voter(&members, &answers).and_then(|it| urls_of(it).next());
+    let row = |(answer, url): (_, String)| {
+        let advice = (Some(&url) == exposed).then(|| {
+            format!(
+                "until it is back, another member that crashes cannot restart; if that will take \
+                 long, run `tidemark member suspend {url}`"
+            )
+        });
+        let mut row = store_row(url, answer, &members);
+        row.warnings.extend(advice);
+        row
+    };
+    answers.into_iter().map(row).collect()
+}
+
+/// The one voter of three that is down, while the other two are ready and would wait for it after a crash.
+fn exposing_voter<'a>(
+    members: &'a [Member],
+    answers: &[(anyhow::Result<Answer>, String)],
+) -> Option<&'a Member> {
+    let answer_of = |member: &Member| answered(answers).find(|it| it.member_id() == member.id);
+    // etcd has no version of ours, and does not wait.
+    let is_ours_and_ready =
+        |it: &Answer| it.health.state == State::Ready && it.health.version.is_some();
+    let voters = members.iter().filter(|it| !it.is_learner);
+    let (ready, others): (Vec<_>, Vec<_>) =
+        voters.partition(|it| answer_of(it).is_some_and(is_ours_and_ready));
+    match (ready.len(), &others[..]) {
+        (2, [down]) if answer_of(down).is_none() => Some(down),
+        _ => None,
+    }
 }
 
 /// The first is where to ask it. Our members answer at their peer URLs too, and etcd's do not.
@@ -332,7 +359,9 @@ fn store_row(url: String, answer: anyhow::Result<Answer>, members: &[Member]) ->
     let member = members
         .iter()
         .find(|member| Some(member.id) == id || urls_of(member).any(|it| *it == url));
-    let name = member.map_or("-", |member| &member.name).to_owned();
+    // One that was added or suspended has no name until it starts.
+    let name = member.map_or("-", |it| if it.name.is_empty() { &url } else { &it.name });
+    let name = name.to_owned();
     let Answer {
         status,
         health,

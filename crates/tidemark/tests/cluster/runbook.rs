@@ -15,6 +15,19 @@ async fn four_of_five_wait_after_a_power_cut_until_an_empty_member_stands_in() {
     })
     .await;
 
+    let problem = survivors[0]
+        .http()
+        .try_get("/readyz")
+        .await
+        .unwrap()
+        .text()
+        .to_owned();
+    let places = ["disk-lost", "overrule"].map(|way| problem.find(way).expect(way));
+    assert!(
+        places.is_sorted(),
+        "the safe way must come first: {problem}"
+    );
+
     lost.wipe();
     lost.start();
     let order = ["member", "disk-lost", "--endpoints", &lost.url];

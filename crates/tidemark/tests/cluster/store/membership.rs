@@ -110,6 +110,43 @@ async fn a_dead_member_is_replaced() {
 }
 
 #[tokio::test]
+async fn others_restart_after_a_crash_while_a_member_is_suspended() {
+    let cluster = stores(3, &SMALL_LOG).await;
+    let [away, b, c] = &cluster.stores[..] else {
+        unreachable!()
+    };
+    let suspend = ["member", "suspend", &away.name];
+    let refused = cluster.cli(&suspend).await.failure();
+    assert!(refused.contains("stop it first"), "{refused}");
+    // It returns once with its data, and once with none.
+    for loses_disk in [false, true] {
+        loses_no_write(&cluster, &[away, b, c], async {
+            away.stop().await;
+            let advice = format!("tidemark member suspend {}", away.proxied_url);
+            until("status to advise it", async || {
+                cluster.cli(&["status"]).await.stdout.contains(&advice)
+            })
+            .await;
+            until("it to be suspended", async || {
+                cluster.cli(&suspend).await.stdout.contains("votes again")
+            })
+            .await;
+            for crashing in [&[b][..], &[c], &[b, c]] {
+                crashing.iter().for_each(|it| it.kill());
+                crashing.iter().for_each(|it| it.start());
+                b.etcd().put_eventually("/between", "").await;
+            }
+            if loses_disk {
+                away.wipe();
+            }
+            away.start();
+            until_members_are(&cluster, &[(away, "voter"), (b, "voter"), (c, "voter")]).await;
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
 async fn a_learner_votes_only_once_promoted() {
     let mut cluster = stores(2, &[]).await;
     lay_out_newcomer(&mut cluster);
