@@ -17,7 +17,7 @@ pub struct Request {
     /// request. The joins beside it are cut at this revision or later.
     pub reach: Revision,
     /// Each is answered once, unless it is left first. They are answered in order, except that one
-    /// may wait while a cache fetches its past.
+    /// may wait while a cache fetches its past, or be refused late for want of an index.
     pub joins: Vec<Join>,
     /// Nothing answers these, and what is under way for them may still arrive.
     pub leaves: Vec<SliceId>,

@@ -2,7 +2,7 @@
 //!
 //! One task follows the history for all streams: it indexes each event, looks up who follows it,
 //! and leaves it in their mailboxes. Each stream has a task that cuts its joins and writes its
-//! messages. All of them run on the threads for heavy work.
+//! messages. All of them run side by side, on the threads for heavy work.
 
 mod older;
 mod storm;
@@ -15,7 +15,7 @@ use std::time::Duration;
 use tidemark_history::{Revision, View};
 use tidemark_net::threads;
 use tidemark_slices::source::Source;
-use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
+use tokio::sync::{Notify, RwLock, RwLockMappedWriteGuard, RwLockWriteGuard};
 use tokio::time::timeout;
 
 pub use self::storm::JoinStorm;
@@ -35,7 +35,8 @@ const IDLE_PAUSE: Duration = Duration::from_millis(100);
 pub struct Slices<B: Backend> {
     front: Arc<Front<B>>,
     frames: Arc<SharedFrames>,
-    source: Mutex<Option<Source<B::Indexes>>>,
+    /// Streams share it while they cut. It is held alone to advance, and to add a stream or an index.
+    source: RwLock<Option<Source<B::Indexes>>>,
     /// Cuts a pause between two rounds short.
     hurry: Notify,
     next_stream: AtomicU64,
@@ -45,7 +46,7 @@ impl<B: Backend> Slices<B> {
     /// Starts the task that follows the history, which ends when the server stops.
     pub fn start(front: Arc<Front<B>>, frames: Arc<SharedFrames>) -> Arc<Self> {
         let slices = Arc::new(Self {
-            source: Mutex::default(),
+            source: RwLock::default(),
             hurry: Notify::new(),
             next_stream: AtomicU64::new(0),
             frames,
@@ -86,8 +87,8 @@ impl<B: Backend> Slices<B> {
     }
 
     /// The source, brought to the latest view. It must not be cancelled.
-    async fn catch_up(&self) -> MappedMutexGuard<'_, Source<B::Indexes>> {
-        let mut held = self.source.lock().await;
+    async fn catch_up(&self) -> RwLockMappedWriteGuard<'_, Source<B::Indexes>> {
+        let mut held = self.source.write().await;
         let view = self.front.view();
         let floor = self.floor_of(&view);
         held.take_if(|source| !source.leads_to(&view));
@@ -101,7 +102,7 @@ impl<B: Backend> Slices<B> {
             }
             source
         };
-        let mut source = MutexGuard::map(held, |held| held.get_or_insert_with(new));
+        let mut source = RwLockWriteGuard::map(held, |held| held.get_or_insert_with(new));
         source.advance(view, floor).await;
         source
     }

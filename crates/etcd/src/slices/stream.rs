@@ -4,13 +4,14 @@
 //! come in pieces. Joins are cut only when their turn has come, so however many are asked for, an
 //! event waits behind one turn's worth.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::body::Body;
+use foldhash::HashMap;
 use futures::FutureExt;
 use tidemark_history::{HistoryId, Indexes, KeyRange, KnownBases, Revision};
 use tidemark_kv::Error;
@@ -40,7 +41,7 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 /// server makes at most 10,000 such writes a second until [`MAX_PAUSE`] is reached.
 const PAUSE_PER_STREAM: Duration = Duration::from_micros(100);
 const MAX_PAUSE: Duration = Duration::from_millis(10);
-/// The most joins, or leaves, for which a stream keeps all others waiting: about half a millisecond.
+/// The most joins, or leaves, for which a stream keeps the source from advancing: about half a millisecond.
 const JOINS_PER_TURN: usize = 512;
 /// Further requests are left unread while this much of joins waits.
 const MAX_WAITING_BYTES: usize = 16 << 20;
@@ -148,10 +149,10 @@ impl<B: Backend> Stream<B> {
             era,
             mailbox,
             writer,
-            waiting: HashMap::new(),
+            waiting: HashMap::default(),
             order: VecDeque::new(),
             waiting_bytes: 0,
-            joined: HashMap::new(),
+            joined: HashMap::default(),
             joined_bytes: 0,
             claims: Vec::new(),
             left: Vec::new(),
@@ -295,20 +296,26 @@ impl<B: Backend> Stream<B> {
     /// Tells the source of some leaves and joins. Returns its position, at which those are cut.
     async fn cut(&mut self) -> Result<(Revision, Vec<Answer<Cut<B::Indexes>>>), Status> {
         let slices = self.slices.clone();
-        let mut held = slices.source.lock().await;
-        let source = held.as_mut().filter(|source| source.has(self.id));
+        let held = slices.source.read().await;
+        let source = held.as_ref().filter(|source| source.has(self.id));
         let source = source.ok_or(Ended::Restarted)?;
         let kept = self.left.len().saturating_sub(JOINS_PER_TURN);
         self.left.drain(kept..).for_each(|it| source.leave(&it));
         let position = source.view().revision();
-        let (mut cuts, mut bytes) = (Vec::new(), 0);
-        while cuts.len() < JOINS_PER_TURN && bytes < TARGET_BYTES && self.can_cut(position) {
+        let (mut cuts, mut unindexed, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let (had_joined, mut turns) = (self.joined.len(), 0..JOINS_PER_TURN);
+        while bytes < TARGET_BYTES && self.can_cut(position) && turns.next().is_some() {
             let Some((join, _)) = (self.order.pop_front()).and_then(|id| self.waiting.remove(&id))
             else {
                 continue;
             };
             let (id, charge) = (join.id, bytes_of(&join.slice));
             self.waiting_bytes -= charge;
+            let filter = join.slice.filter.as_ref();
+            if filter.is_some_and(|it| source.indexed(&it.definition).is_none()) {
+                unindexed.push(join);
+                continue;
+            }
             let cut = self.admit(source, &join.slice, charge).and_then(|()| {
                 let (subscriber, cut) = match self.older.take_answer(id) {
                     // There is nobody to ask, so its own refusal stands.
@@ -325,38 +332,52 @@ impl<B: Backend> Stream<B> {
                 };
                 self.joined.insert(id, subscriber);
                 self.joined_bytes += charge;
-                slices.front.metrics.slices.inc();
                 bytes += cut.known_bytes();
                 Ok(cut)
             });
             cuts.push(cut.map_err(|why| (id, why)));
         }
         drop(held);
+        (slices.front.metrics.slices).inc_by((self.joined.len() - had_joined) as i64);
+        if !unindexed.is_empty() {
+            let mut held = slices.source.write().await;
+            let source = held.as_mut().ok_or(Ended::Restarted)?;
+            let refuse = |join: &Join| Err((join.id, self.begin_index(source, &join.slice)));
+            cuts.extend(unindexed.iter().map(refuse));
+        }
         slices.front.join_storm.note_turn(cuts.len());
-        // The lock has passed to the next stream, which the runtime will run on this very thread.
-        // Without this, all streams would wait while this one compresses.
+        // The lock may have passed to a task that the runtime will run on this very thread. Without
+        // this, all streams would wait while this one compresses.
         tokio::task::yield_now().await;
         Ok((position, cuts))
     }
 
+    /// Has the source build the index that `slice` needs, and says why it cannot be joined now.
+    fn begin_index(&self, source: &mut Source<B::Indexes>, slice: &Slice) -> Refusal {
+        let definition = &slice.filter.as_ref().expect("it needs an index").definition;
+        let mut begin = || {
+            self.check_keys(&slice.keys)?;
+            // Another stream may have been quicker.
+            if source.indexed(definition).is_none() {
+                let may_define = self.peer.caller.may_write();
+                source.index_defined(definition, may_define, |it| self.check_keys(it))?;
+                self.slices.hurry.notify_one();
+            }
+            self.check_keys(source.indexed(definition).ok_or(Refusal::NotHere)?)
+        };
+        begin().err().unwrap_or(Refusal::NotYet)
+    }
+
     fn admit(
         &mut self,
-        source: &mut Source<B::Indexes>,
+        source: &Source<B::Indexes>,
         slice: &Slice,
         charge: usize,
     ) -> Result<(), Refusal> {
         self.check_keys(&slice.keys)?;
         if let Some(filter) = &slice.filter {
             // A filter brings the unreadable values of its whole collection.
-            match source.indexed(&filter.definition) {
-                Some(keys) => self.check_keys(keys)?,
-                None => {
-                    let may_define = self.peer.caller.may_write();
-                    source
-                        .index_defined(&filter.definition, may_define, |it| self.check_keys(it))?;
-                    self.slices.hurry.notify_one();
-                }
-            }
+            self.check_keys(source.indexed(&filter.definition).ok_or(Refusal::NotHere)?)?;
         }
         let front = &self.slices.front;
         while self.claims.len() * CLAIM_BYTES < self.joined_bytes + charge {
@@ -536,11 +557,11 @@ impl<B: Backend> Stream<B> {
         self.mailbox.end(Ended::Restarted);
         self.left.extend(self.joined.into_values());
         let leaving = async {
-            if let Some(source) = &mut *self.slices.source.lock().await {
+            if let Some(source) = &mut *self.slices.source.write().await {
                 source.close(self.id);
             }
             for some in self.left.chunks(JOINS_PER_TURN) {
-                if let Some(source) = &mut *self.slices.source.lock().await {
+                if let Some(source) = &*self.slices.source.read().await {
                     some.iter().for_each(|subscriber| source.leave(subscriber));
                 }
             }

@@ -1,10 +1,14 @@
 //! Finds the streams that an event is for, at a cost that does not grow with the other streams.
+//!
+//! Streams add and remove their slices side by side. Events are looked up while none does, with no lock.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use crate::{Part, Slice};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tidemark_history::{Event, Topic};
 use tidemark_kube::Collection;
 
@@ -13,6 +17,9 @@ use super::index::{Place, Places, UNREADABLE, group_of};
 /// Every event on a topic is tested against each of its slices, so one stream may have only so many
 /// there. Only shards and ranges that are no whole directory share a topic.
 const MAX_SLICES_ON_A_TOPIC: usize = 256;
+
+/// So many that streams seldom meet at one, and that growing one takes well under a millisecond.
+const TABLES: usize = 256;
 
 /// Names a stream within its source.
 pub type StreamId = u64;
@@ -28,11 +35,26 @@ pub struct Subscriber {
     pub(super) has_state: bool,
 }
 
-#[derive(Default)]
+/// Most topics are one key or one owner, which one slice follows.
+type Table = HashMap<Topic, SmallVec<[Subscriber; 1]>>;
+
 pub struct Audience {
-    by_topic: HashMap<Topic, Vec<Subscriber>>,
+    by_topic: Box<[Mutex<Table>; TABLES]>,
     /// For each collection, by its id, how many filtered slices of it each stream has.
-    filtering: HashMap<u64, HashMap<StreamId, usize>>,
+    filtering: Mutex<HashMap<u64, HashMap<StreamId, usize>>>,
+}
+
+impl Default for Audience {
+    fn default() -> Self {
+        Self {
+            by_topic: Box::new(std::array::from_fn(|_| Mutex::default())),
+            filtering: Mutex::default(),
+        }
+    }
+}
+
+fn table_of(topic: Topic) -> usize {
+    topic.0 as usize % TABLES
 }
 
 impl Subscriber {
@@ -63,30 +85,34 @@ impl Subscriber {
 
 impl Audience {
     /// Adds a subscriber, unless its stream has too many like it.
-    pub fn add(&mut self, subscriber: &Subscriber) -> bool {
-        let on_topic =
-            (self.by_topic.entry(subscriber.topic())).or_insert_with(|| Vec::with_capacity(1));
+    pub fn add(&self, subscriber: &Subscriber) -> bool {
+        let topic = subscriber.topic();
+        let mut table = self.by_topic[table_of(topic)].lock();
+        let on_topic = table.entry(topic).or_default();
         let mut own = on_topic.iter().filter(|it| it.stream == subscriber.stream);
         if own.nth(MAX_SLICES_ON_A_TOPIC - 1).is_some() {
             return false;
         }
         on_topic.push(subscriber.clone());
+        drop(table);
         if let Some(collection) = &subscriber.collection {
-            let streams = self.filtering.entry(collection.id.0).or_default();
+            let mut filtering = self.filtering.lock();
+            let streams = filtering.entry(collection.id.0).or_default();
             *streams.entry(subscriber.stream).or_default() += 1;
         }
         true
     }
 
-    pub fn remove(&mut self, subscriber: &Subscriber) {
-        if let Entry::Occupied(mut on_topic) = self.by_topic.entry(subscriber.topic()) {
+    pub fn remove(&self, subscriber: &Subscriber) {
+        let topic = subscriber.topic();
+        if let Entry::Occupied(mut on_topic) = self.by_topic[table_of(topic)].lock().entry(topic) {
             (on_topic.get_mut()).retain(|other| !Arc::ptr_eq(&other.slice, &subscriber.slice));
             if on_topic.get().is_empty() {
                 on_topic.remove();
             }
         }
         if let Some(collection) = &subscriber.collection
-            && let Some(streams) = self.filtering.get_mut(&collection.id.0)
+            && let Some(streams) = self.filtering.lock().get_mut(&collection.id.0)
             && let Entry::Occupied(mut count) = streams.entry(subscriber.stream)
         {
             *count.get_mut() -= 1;
@@ -98,33 +124,34 @@ impl Audience {
 
     /// Whether any slice is cut by the index of `collection`.
     pub fn filters(&self, collection: &Collection) -> bool {
-        let streams = self.filtering.get(&collection.id.0);
+        let filtering = self.filtering.lock();
+        let streams = filtering.get(&collection.id.0);
         streams.is_some_and(|streams| !streams.is_empty())
     }
 
     /// Reports a stream for each slice that `event` concerns, and whether that slice may lack the
     /// version that it replaced. `placed` has what each index of its key says of it.
     pub fn of<N>(
-        &self,
+        &mut self,
         event: &Event<N>,
         placed: &[(&Collection, Places)],
         mut found: impl FnMut(StreamId, bool),
     ) {
-        if self.by_topic.is_empty() {
-            return;
-        }
         let key = &event.record.key;
         let groups = |places: Places| places.into_iter().flatten().map(|place| place.group);
         let topics = Topic::of_key(key).chain(placed.iter().flat_map(|it| groups(it.1)));
-        for subscriber in topics.filter_map(|it| self.by_topic.get(&it)).flatten() {
-            let [is_in, was_in] = subscriber.holds(key, placed);
-            if is_in || was_in {
-                found(subscriber.stream, !(was_in && subscriber.has_state));
+        for topic in topics {
+            let table = self.by_topic[table_of(topic)].get_mut();
+            for subscriber in table.get(&topic).into_iter().flatten() {
+                let [is_in, was_in] = subscriber.holds(key, placed);
+                if is_in || was_in {
+                    found(subscriber.stream, !(was_in && subscriber.has_state));
+                }
             }
         }
         for &(collection, places) in placed {
             if groups(places).any(|group| group == UNREADABLE)
-                && let Some(streams) = self.filtering.get(&collection.id.0)
+                && let Some(streams) = self.filtering.get_mut().get(&collection.id.0)
             {
                 streams.keys().for_each(|&stream| found(stream, true));
             }

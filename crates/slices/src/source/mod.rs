@@ -224,6 +224,9 @@ impl<I: Cataloged> Source<I> {
             let places = index.apply(event);
             (&*index.collection, places)
         }));
+        if self.streams.is_empty() {
+            return;
+        }
         self.audience.of(event, &placed, |stream, may_lack| {
             // A stream that has closed leaves its slices a few at a time.
             let Some(Stream { picks, .. }) = self.streams.get_mut(&stream) else {
@@ -271,8 +274,8 @@ impl<I: Cataloged> Source<I> {
     }
 
     /// Cuts a slice at the present position, and delivers its later events to `stream`. Whatever
-    /// takes long is left to the cut, since all streams wait for this.
-    pub fn join(&mut self, stream: StreamId, join: Join) -> Result<(Subscriber, Cut<I>), Refusal> {
+    /// takes long is left to the cut, since the source cannot advance meanwhile.
+    pub fn join(&self, stream: StreamId, join: Join) -> Result<(Subscriber, Cut<I>), Refusal> {
         // The events that the member has dropped return with its snapshot, but a holder remembers "too old".
         if self.view.awaits_replacement {
             return Err(Refusal::NotYet);
@@ -335,7 +338,7 @@ impl<I: Cataloged> Source<I> {
 
     /// The same, for a join whose past begins with `earlier`.
     pub fn join_after(
-        &mut self,
+        &self,
         stream: StreamId,
         mut join: Join,
         earlier: EarlierPast<I>,
@@ -366,7 +369,7 @@ impl<I: Cataloged> Source<I> {
     }
 
     /// Delivers no more of this slice.
-    pub fn leave(&mut self, subscriber: &Subscriber) {
+    pub fn leave(&self, subscriber: &Subscriber) {
         self.audience.remove(subscriber);
     }
 }
