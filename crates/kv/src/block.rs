@@ -26,6 +26,8 @@ pub const MAX_BYTES: usize = 64 << 20;
 
 const HEAD_BYTES: usize = 40;
 const ZSTD_LEVEL: i32 = 1;
+/// Half again as quick, for a seventh more bytes of pods. See journal/joins.md.
+const QUICK_ZSTD_LEVEL: i32 = -3;
 
 /// One version of one key, borrowed from a block or about to be written to one.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -213,8 +215,20 @@ thread_local! {
 
 /// Compresses a block into one zstd frame.
 pub fn compress(block: &[u8]) -> Vec<u8> {
+    compress_at(ZSTD_LEVEL, block)
+}
+
+/// The same, for a block that somebody is waiting for.
+pub(crate) fn compress_quickly(block: &[u8]) -> Vec<u8> {
+    compress_at(QUICK_ZSTD_LEVEL, block)
+}
+
+fn compress_at(level: i32, block: &[u8]) -> Vec<u8> {
     let mut frame = COMPRESSOR
-        .with_borrow_mut(|compressor| compressor.compress(block))
+        .with_borrow_mut(|compressor| {
+            compressor.set_compression_level(level)?;
+            compressor.compress(block)
+        })
         .expect("the buffer is sized for the worst case");
     frame.shrink_to_fit();
     frame

@@ -59,7 +59,7 @@ impl Frame {
 pub fn compress(entries: &[Entry<'_>], known: KnownBases) -> (Vec<u8>, usize) {
     with_buffer(|raw| {
         write(entries, known, raw);
-        let (mut frames, mut notes) = (block::compress(raw), NoteWriter::default());
+        let (mut frames, mut notes) = (block::compress_quickly(raw), NoteWriter::default());
         entries.iter().for_each(|entry| notes.push(entry));
         notes.append_to(&mut frames);
         (frames, raw.len())
