@@ -81,6 +81,11 @@ pub trait StateMachine: Send + 'static {
     /// Equal states must give equal digests for the same `coverage`, in every version of the program.
     fn digest(&mut self, coverage: Coverage) -> Digester;
 
+    /// How many rounds it takes to cover the current state.
+    fn rounds_to_cover(&self) -> u64 {
+        1
+    }
+
     /// Replaces the state with a frozen one. Must read `chunks` to its end, and must leave the
     /// state as it was if it returns an error.
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()>;

@@ -23,8 +23,12 @@ impl State {
 
     /// Together these cover every byte.
     pub fn digests_of_every_part(self) -> impl Iterator<Item = u64> + Send {
-        let items = self.view.head.records().len().max(self.leases.all().len());
-        (0..parts(items) as u64).map(move |round| self.digest_within(round, usize::MAX))
+        (0..self.rounds_to_cover()).map(move |round| self.digest_within(round, usize::MAX))
+    }
+
+    /// How many rounds it takes to cover all keys and leases.
+    pub fn rounds_to_cover(&self) -> u64 {
+        parts(self.view.head.records().len().max(self.leases.all().len())) as u64
     }
 
     fn digest_within(&self, round: u64, max_value_bytes: usize) -> u64 {

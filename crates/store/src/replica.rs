@@ -1,6 +1,8 @@
 //! The MVCC machine, in the shape that Raft drives.
 
 use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidemark_consensus::{Chunk, Chunks, Coverage, Digester, StateMachine};
@@ -17,11 +19,36 @@ pub(crate) type Reply = Result<Outcome, Error>;
 const FEW_WATCHES: usize = 1000;
 /// The keys of this many commands are found in one state. Their inserts and deletes shift it little.
 const COMMANDS_PER_STEP: usize = 256;
+/// A restore waits until this much of dropped history has been freed, but only for so long. The tasks
+/// that follow the history let go of a view within 100 ms, and a backup or a large read may not.
+const LEAST_AWAITED_BYTES: usize = 64 << 20;
+const FREEING_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Replica {
     pub machine: Machine,
     unpublished_commands: usize,
+}
+
+impl Replica {
+    /// Drops the events, and waits for other threads to do so too. On many idle cores, most of a
+    /// snapshot would otherwise be read before they have.
+    fn make_room_for_restore(&mut self, patience: Duration) {
+        let before = self.machine.state().view;
+        self.machine.make_room_for_restore();
+        let after = self.machine.state().view;
+        if before.window_bytes - after.window_bytes < LEAST_AWAITED_BYTES {
+            return;
+        }
+        let last_replaced = (before.events(before.floor, after.floor).rev())
+            .find_map(|event| event.previous.as_ref().map(Arc::downgrade))
+            .unwrap_or_default();
+        drop(before);
+        let deadline = Instant::now() + patience;
+        while last_replaced.strong_count() > 0 && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
 }
 
 impl StateMachine for Replica {
@@ -84,8 +111,12 @@ impl StateMachine for Replica {
         }
     }
 
+    fn rounds_to_cover(&self) -> u64 {
+        self.machine.state().rounds_to_cover()
+    }
+
     fn restore(&mut self, chunks: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
-        self.machine.make_room_for_restore();
+        self.make_room_for_restore(FREEING_PATIENCE);
         self.machine.restore(chunks)
     }
 }
@@ -101,4 +132,36 @@ fn assert_step(before: Revision, after: Revision, reply: &Reply) {
         holds,
         "a command took the store from revision {before} to {after}, which its reply contradicts"
     );
+}
+
+#[test]
+fn a_restore_waits_until_another_thread_has_let_go_of_a_large_history() {
+    use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
+    use tidemark_proto::etcdserverpb::{PutRequest, RequestOp, TxnRequest};
+
+    let mut replica = Replica::default();
+    let request = Some(RequestPut(PutRequest {
+        key: "/large".into(),
+        value: vec![0; 1 << 20].into(),
+        ..PutRequest::default()
+    }));
+    let write = TxnRequest {
+        success: vec![RequestOp { request }],
+        ..TxnRequest::default()
+    };
+    for _ in 0..2 * (LEAST_AWAITED_BYTES >> 20) {
+        replica
+            .machine
+            .apply(Command::Txn(write.clone()), 1)
+            .unwrap();
+    }
+    let replaced = Arc::downgrade(replica.machine.head().get(b"/large").unwrap());
+    replica.machine.apply(Command::Txn(write), 1).unwrap();
+    let held = replica.machine.state();
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(200));
+        drop(held);
+    });
+    replica.make_room_for_restore(Duration::from_secs(600));
+    assert_eq!(replaced.strong_count(), 0);
 }

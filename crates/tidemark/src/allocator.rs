@@ -32,6 +32,21 @@ pub async fn keep_returning_freed_memory() {
     }
 }
 
+/// The same for a member, whose threads keep what they took for a storm of slices and copies.
+///
+/// Returning gigabytes takes long, so the thread that runs Raft only hands its free pages back.
+pub async fn keep_returning_members_freed_memory() {
+    /// The next writes wait for fresh pages, so it is as rare as [`keep_freed_memory`] allows.
+    const PERIOD: Duration = Duration::from_secs(60);
+    loop {
+        sleep(PERIOD).await;
+        // SAFETY: as in `return_freed_memory`.
+        tidemark_net::threads::visit::all(|| unsafe { mi_collect(false) }).await;
+        // SAFETY: likewise.
+        _ = tokio::task::spawn_blocking(|| unsafe { mi_collect(true) }).await;
+    }
+}
+
 async fn return_freed_memory() {
     // SAFETY: any thread may call it, and it touches no block that is in use.
     tidemark_net::threads::visit::all(|| unsafe { mi_collect(true) }).await;

@@ -111,7 +111,10 @@ async fn run(cli: Cli) -> anyhow::Result<()> {
             tokio::spawn(allocator::keep_returning_freed_memory());
             tidemark_cache::run(*options, on_server_signal()?).await
         }
-        Command::Store(options) => tidemark_store::run(options, on_server_signal()?).await,
+        Command::Store(options) => {
+            tokio::spawn(allocator::keep_returning_members_freed_memory());
+            tidemark_store::run(options, on_server_signal()?).await
+        }
         Command::Found(options) => order::found(options).await,
         Command::Backup(options) => operate::backup(options, on_signal_or_hangup()?).await,
         Command::Restore(options) => operate::restore(options).await,
