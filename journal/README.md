@@ -137,6 +137,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [raft-library](raft-library.md) | Which Raft library, and how much of it |
 | [log-and-snapshots](log-and-snapshots.md) | The log's own format, and telling a torn tail from damage |
 | [recovery](recovery.md) | Starting from a disk that may be old |
+| [maintenance](maintenance.md) | Taking the vote from a stopped member, so that a second can crash |
 | [showing-what-is-written](showing-what-is-written.md) | A member confirms and shows only what it has synced |
 | [choosing-a-history](choosing-a-history.md) | Pausing when two histories meet, and leaving the choice to the operator (partly superseded by orders) |
 | [lone-restarts](lone-restarts.md) | A lone store skips to the clock at each restart, and compacts its history |
@@ -152,6 +153,8 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [large-store](large-store.md) | 25 GB at 50,000 writes a second |
 | [shared-feeds](shared-feeds.md) | Encoding a feed once for all caches |
 | [slice-source](slice-source.md) | Serving slices to hundreds of edges |
+| [joins](joins.md) | Joining slices on all cores, and a quicker zstd for them and for copies |
+| [ten-million](ten-million.md) | What stood in the way of 10 million objects, and the memory that a member gives back |
 | [busy-members](busy-members.md) | Members that write and feed at once |
 | [known-store-faults](known-store-faults.md) | Mending five faults that 0.2.0 knew of |
 | [mass-delete](mass-delete.md) | Deleting 400,000 keys in one revision |

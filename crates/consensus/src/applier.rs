@@ -39,7 +39,8 @@ pub enum Job<R> {
     Restore(Box<Snapshot>),
     /// For a reader of this version.
     Freeze(u32, oneshot::Sender<Chunks>),
-    Digest(Coverage, oneshot::Sender<Digester>),
+    /// It also gets the number of rounds that cover the state.
+    Digest(Coverage, oneshot::Sender<(Digester, u64)>),
     /// Runs once everything before it is published.
     Then(Box<dyn FnOnce() + Send>),
 }
@@ -156,7 +157,9 @@ impl<R: Send + 'static> Applier<R> {
                     machine.publish();
                     drop(sender.send(machine.freeze(version)));
                 }
-                Job::Digest(coverage, sender) => drop(sender.send(machine.digest(coverage))),
+                Job::Digest(coverage, sender) => {
+                    drop(sender.send((machine.digest(coverage), machine.rounds_to_cover())));
+                }
                 Job::Then(callback) => callbacks.push(callback),
             }
         }

@@ -9,7 +9,7 @@ use tidemark_history::{HistoryId, Revision};
 
 use crate::Era;
 use crate::ticks::Ticks;
-use crate::timing::{HEARTBEAT, PROOF_TIMEOUT, REFILL_TIMEOUT};
+use crate::timing::{HEARTBEAT, LONG_REFILL_TIMEOUT, PROOF_TIMEOUT, REFILL_TIMEOUT};
 
 /// At this many, every other answer is forgotten. That is safe, since the next releases the same reads.
 const MAX_ANSWERS: usize = 4096;
@@ -121,6 +121,8 @@ pub struct Barrier<W> {
     proven: Option<Probe>,
     /// Set with the first window. Until then it counts as starting, and not as stale.
     starts_until: Option<Ticks>,
+    /// When a piece of a copy last arrived.
+    copied_at: Option<Ticks>,
     now: Ticks,
 }
 
@@ -137,6 +139,7 @@ impl<W> Barrier<W> {
             holding: Holding::Nothing,
             proven: None,
             starts_until: None,
+            copied_at: None,
             now: 0,
         }
     }
@@ -234,6 +237,11 @@ impl<W> Barrier<W> {
         }
     }
 
+    /// Notes that a piece of a copy has arrived.
+    pub fn note_copy_progress(&mut self) {
+        self.copied_at = Some(self.now);
+    }
+
     /// Notes that the mirror has all the connections that it needs. It has the usual time for its proof.
     pub fn end_start(&mut self) {
         self.starts_until = (self.starts_until).map(|until| until.min(self.now + PROOF_TIMEOUT));
@@ -265,8 +273,13 @@ impl<W> Barrier<W> {
             true => (REFILL_TIMEOUT, Unproven::Stale),
             false => (REFILL_TIMEOUT, Unproven::Filling),
         };
+        let is_copying = self.copied_at.is_some_and(|at| now - at <= REFILL_TIMEOUT);
         let mut expired = Vec::new();
         for wants in [Wants::Window, Wants::State] {
+            let timeout = match wants == Wants::State && is_copying && !self.is_stale() {
+                true => LONG_REFILL_TIMEOUT,
+                false => timeout,
+            };
             let reads = self.take_while(wants, |waiter| now - waiter.arrived > timeout);
             expired.extend(reads.map(|read| (read, why)));
         }
@@ -437,6 +450,23 @@ mod tests {
         assert!((0..REFILL_TIMEOUT).all(|_| barrier.tick().is_empty()));
         let expired = (0..MAX_WAITING).map(|read| (read, Unproven::Filling));
         assert_eq!(barrier.tick(), Vec::from_iter(expired));
+    }
+
+    #[test]
+    fn a_read_is_held_for_longer_while_the_copy_keeps_arriving() {
+        let held_for = |last_piece_at: Ticks| {
+            let mut barrier = Barrier::new(MAX_WAITING);
+            barrier.arrive(Wants::State, "list").unwrap();
+            while barrier.tick().is_empty() {
+                if barrier.now <= last_piece_at {
+                    barrier.note_copy_progress();
+                }
+            }
+            barrier.now - 1
+        };
+        assert_eq!(held_for(0), REFILL_TIMEOUT);
+        assert_eq!(held_for(REFILL_TIMEOUT), 2 * REFILL_TIMEOUT);
+        assert_eq!(held_for(Ticks::MAX), LONG_REFILL_TIMEOUT);
     }
 
     #[test]

@@ -139,6 +139,10 @@ impl Proof {
         self.release_after(|barrier| barrier.hold(era, holding));
     }
 
+    pub fn note_copy_progress(&self) {
+        self.barrier.lock().note_copy_progress();
+    }
+
     pub fn tick(&self) {
         if self.has_had_feed.load(Relaxed) && *self.prefix.borrow() != Prefix::Unchecked {
             self.barrier.lock().end_start();

@@ -11,6 +11,8 @@ use crate::ticks::{TICK, Ticks, seconds};
 pub const PROOF_TIMEOUT: Ticks = seconds(3);
 /// A refused client backs off for longer than most refills take, so a filling mirror holds it instead.
 pub const REFILL_TIMEOUT: Ticks = seconds(15);
+/// While the copy keeps arriving, it holds a read for this long. Clients expect an answer within a minute.
+pub const LONG_REFILL_TIMEOUT: Ticks = seconds(55);
 /// How long a resuming client is held while the window is extended back to it.
 pub const BACKFILL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A resume that has waited this long for the past of all keys asks for that of its own slice.

@@ -20,6 +20,7 @@ mod metrics;
 mod operator;
 mod orders;
 mod process;
+mod quota;
 mod replica;
 pub mod restore;
 mod retention;

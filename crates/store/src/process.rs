@@ -33,9 +33,9 @@ pub struct Options {
     /// Compact the oldest history once it takes more memory than this [default: half the live data, and at least 2GiB]
     #[arg(long, value_name = "SIZE")]
     history_bytes: Option<ByteSize>,
-    /// Refuse writes that would grow the live data beyond this
-    #[arg(long, value_name = "SIZE", default_value = "16GiB")]
-    quota_bytes: ByteSize,
+    /// Refuse writes that would grow the live data beyond this [default: two fifths of the memory, and at least 16GiB]
+    #[arg(long, value_name = "SIZE")]
+    quota_bytes: Option<ByteSize>,
     /// Write a snapshot once the log has grown by this, or by twice the size of the last snapshot if that is more
     #[arg(long, value_name = "SIZE", default_value = "256MiB")]
     snapshot_log_bytes: ByteSize,
@@ -122,7 +122,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     let _file_too_large = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
     // To etcd, a zero here asks for the default or for no limit. Taken at its word, it is the opposite.
     ensure!(
-        options.quota_bytes.as_u64() > 0,
+        options.quota_bytes != Some(ByteSize(0)),
         "--quota-bytes 0 would refuse every write: leave it out for the default"
     );
     ensure!(
@@ -150,7 +150,9 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     let limits = Limits {
         history_age: options.history_age,
         history_bytes: options.history_bytes.map(|it| it.as_u64() as usize),
-        quota_bytes: options.quota_bytes.as_u64() as usize,
+        quota_bytes: (options.quota_bytes)
+            .map_or_else(crate::quota::default_bytes, |it| it.as_u64())
+            as usize,
     };
     let disk = Arc::new(options.member.open_disk()?);
     ensure_not_moved(&*disk)?;

@@ -20,10 +20,14 @@ use crate::{Coverage, Digester, MemberId};
 
 /// About five seconds with the default election timeout.
 const INTERVAL_TICKS: u64 = 6 * ELECTION_TICKS;
+/// Rounds come more often if they would otherwise take longer than this, ten minutes, to cover the state.
+const SWEEP_TICKS: u64 = 120 * INTERVAL_TICKS;
+/// Rounds this close take a twentieth of a core, and cover 12 million keys in that time.
+const SHORTEST_INTERVAL_TICKS: u64 = ELECTION_TICKS / 2;
 /// A whole digest takes a core for a second for each 2 GB, and is repeated while members differ.
 const WHOLE_INTERVAL_TICKS: u64 = 12 * INTERVAL_TICKS;
-/// A member that lags by fewer rounds than this can still compare.
-const DIGESTS_KEPT: usize = 3;
+/// A member that lags by less than this can still compare.
+const KEPT_TICKS: u64 = 3 * INTERVAL_TICKS;
 
 #[derive(Default)]
 pub struct Comparison {
@@ -37,6 +41,8 @@ pub struct Comparison {
     copied_at: u64,
     /// The round after the last that was applied, so that a new leader carries the count on.
     next_round: u64,
+    /// As of the latest digest.
+    rounds_to_cover: u64,
     /// The tick at which a comparison was last proposed or applied.
     last_round_at: u64,
     /// No whole comparison is proposed before this tick.
@@ -54,6 +60,10 @@ impl Comparison {
         (self.rounds, self.whole) = Default::default();
     }
 
+    fn interval_ticks(&self) -> u64 {
+        (SWEEP_TICKS / self.rounds_to_cover.max(1)).clamp(SHORTEST_INTERVAL_TICKS, INTERVAL_TICKS)
+    }
+
     pub fn digests(&self) -> Vec<StateDigest> {
         self.rounds.iter().copied().chain(self.whole).collect()
     }
@@ -68,7 +78,7 @@ struct Vote {
 
 impl<R: Send + 'static> Engine<R> {
     pub(super) fn tick_comparison(&mut self) {
-        let is_due = self.now >= self.comparison.last_round_at + INTERVAL_TICKS;
+        let is_due = self.now >= self.comparison.last_round_at + self.comparison.interval_ticks();
         let has_company = self.membership.members.len() > 1 && self.membership.history != 0;
         if is_due && has_company && self.may_change() {
             let coverage = match self.can_confirm_a_copy() {
@@ -110,25 +120,28 @@ impl<R: Send + 'static> Engine<R> {
         let (sender, digester) = oneshot::channel();
         self.submit(Job::Digest(coverage, sender));
         self.in_background("digest", async move {
-            let Ok(digester) = digester.await else {
+            let Ok((digester, rounds_to_cover)) = digester.await else {
                 return Event::Digested(None);
             };
-            Event::Digested(Some(StateDigest {
+            let digest = StateDigest {
                 index,
                 digest: combine(digester).await,
                 is_whole: coverage == Coverage::Whole,
-            }))
+            };
+            Event::Digested(Some((digest, rounds_to_cover)))
         });
     }
 
-    pub(super) fn handle_digest(&mut self, digest: Option<StateDigest>) {
+    pub(super) fn handle_digest(&mut self, taken: Option<(StateDigest, u64)>) {
         let comparison = &mut self.comparison;
         comparison.is_digesting = false;
+        let (digest, rounds_to_cover) = taken.unzip();
+        comparison.rounds_to_cover = rounds_to_cover.unwrap_or(1);
         match digest.filter(|digest| digest.index > comparison.copied_at) {
             Some(whole) if whole.is_whole => comparison.whole = Some(whole),
             round => comparison.rounds.extend(round),
         }
-        if comparison.rounds.len() > DIGESTS_KEPT {
+        while comparison.rounds.len() as u64 > KEPT_TICKS / comparison.interval_ticks() {
             comparison.rounds.pop_front();
         }
         self.shared.metrics.state_digests.inc();
@@ -187,4 +200,20 @@ async fn combine(parts: Digester) -> u64 {
         tokio::task::yield_now().await;
     }
     digest
+}
+
+#[test]
+fn a_larger_state_is_compared_more_often_so_that_a_sweep_takes_no_longer() {
+    let interval_ticks = |rounds_to_cover| {
+        let comparison = Comparison {
+            rounds_to_cover,
+            ..Comparison::default()
+        };
+        comparison.interval_ticks()
+    };
+    assert_eq!([0, 49, 120].map(interval_ticks), [INTERVAL_TICKS; 3]);
+    for rounds in [121, 500, 1221] {
+        assert!((SWEEP_TICKS * 4 / 5..=SWEEP_TICKS).contains(&(rounds * interval_ticks(rounds))));
+    }
+    assert_eq!(interval_ticks(1 << 20), SHORTEST_INTERVAL_TICKS);
 }

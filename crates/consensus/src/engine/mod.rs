@@ -136,8 +136,8 @@ enum Event {
     RoundApplied,
     /// The member of this name on the command line knows this membership.
     Described(String, Membership),
-    /// `None` if the applier has failed.
-    Digested(Option<StateDigest>),
+    /// With the number of rounds that cover the state. `None` if the applier has failed.
+    Digested(Option<(StateDigest, u64)>),
     DiskFailed(io::Error),
 }
 

@@ -156,6 +156,7 @@ impl Attempt {
 
     /// Adds those keys of a checked piece to `kept` that no other stream has brought.
     pub fn keep(&self, piece: Piece, giver: Option<Rank>, kept: &mut Kept) {
+        self.upstream.proof.note_copy_progress();
         let (parts, mut new) = (&mut kept.parts, Vec::new());
         self.ledger.send_modify(|it| new = it.receive(&piece.keys));
         let (catalog, mut records) = (
