@@ -431,7 +431,8 @@ impl<B: Backend> Stream<B> {
         self.put(message, frame).await
     }
 
-    async fn send_answers(&mut self, cuts: Vec<Answer<Cut<B::Indexes>>>) -> Result<(), Status> {
+    async fn send_answers(&mut self, mut cuts: Vec<Answer<Cut<B::Indexes>>>) -> Result<(), Status> {
+        Cut::locate_keys(cuts.iter_mut().flatten());
         let mut bytes = 0;
         let mut kept: usize = self.unfinished.iter().map(|(it, _)| it.own_bytes()).sum();
         let mut first_piece = |cut: Answer<Cut<B::Indexes>>| {

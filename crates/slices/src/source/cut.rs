@@ -50,6 +50,8 @@ pub struct EarlierPast<I: Indexes> {
 pub enum Found<I: Indexes> {
     Range {
         view: Arc<View<I>>,
+        /// Where a single key is in the view's state, once [`Cut::locate_keys`] has found that.
+        located: Option<Range<usize>>,
         /// No events up to here are served.
         floor: Revision,
         /// See [`tidemark_history::Forgotten::last_in`].
@@ -98,6 +100,28 @@ impl<I: Indexes> Cut<I> {
         state + self.searched * LOOK_BYTES
     }
 
+    /// Searches for the single keys among `cuts` together, so that their waits for memory overlap. One
+    /// by one, that is half of their work. All must have been cut at one position.
+    pub fn locate_keys<'a>(cuts: impl Iterator<Item = &'a mut Self>) {
+        let single = cuts.filter_map(|cut| match &mut cut.found {
+            Found::Range { view, located, .. } => {
+                Some((cut.slice.keys.single_key()?, &*view, located))
+            }
+            _ => None,
+        });
+        let mut single = Vec::from_iter(single);
+        let Some(&(_, view, _)) = single.first() else {
+            return;
+        };
+        let keys = Vec::from_iter(single.iter().map(|(key, ..)| *key));
+        let positions = view.head.locate_each(keys);
+        for ((key, its_view, located), at) in single.iter_mut().zip(positions) {
+            assert!(Arc::ptr_eq(view, its_view), "cuts of two positions");
+            let exists = (view.head.records().get(at)).is_some_and(|it| *it.key == **key);
+            **located = Some(at..at + usize::from(exists));
+        }
+    }
+
     /// Finds its records and events, and checks that they are all there and not too many.
     pub fn gather(self) -> Result<Outgoing<I::Note>, Refusal> {
         let (keys, is_range) = (&self.slice.keys, self.slice.filter.is_none());
@@ -106,16 +130,16 @@ impl<I: Indexes> Cut<I> {
         let ((positions, records), mut past, mut quiet_from) = match self.found {
             Found::Range {
                 view,
+                located,
                 floor,
                 forgotten,
                 known_from,
             } => {
-                let (past, quiet_from) =
-                    past_in(&view, keys, self.after, floor, forgotten, known_from, room)?;
-                let positions = match self.wants_state {
-                    true => view.head.positions(keys),
-                    false => 0..0,
-                };
+                let positions = located.unwrap_or_else(|| view.head.positions(keys));
+                let version = (keys.single_key())
+                    .and_then(|_| view.head.records().slice(positions.clone()).next());
+                let known = (floor, forgotten, known_from);
+                let (past, quiet_from) = past_in(&view, keys, version, self.after, known, room)?;
                 ((positions, view.head.records().clone()), past, quiet_from)
             }
             Found::Owner(_, past, quiet_from) | Found::Shard(_, _, past, quiet_from)
@@ -191,14 +215,14 @@ impl Room {
     }
 }
 
-/// The events in `keys` after `after`, and a revision after which there are no others.
-fn past_in<I: Indexes>(
-    view: &View<I>,
+/// The events in `keys` after `after`, and a revision after which there are no others. `version` is
+/// that of a single key that exists.
+fn past_in<'a, I: Indexes>(
+    view: &'a View<I>,
     keys: &KeyRange,
+    mut version: Option<&'a Arc<Record<I::Note>>>,
     after: Revision,
-    floor: Revision,
-    forgotten: Revision,
-    known_from: Revision,
+    (floor, forgotten, known_from): (Revision, Revision, Revision),
     mut room: Room,
 ) -> Result<(Past<I::Note>, Revision), Refusal> {
     let (topic, is_one_key) = (Topic::of_range(keys), keys.single_key().is_some());
@@ -207,7 +231,6 @@ fn past_in<I: Indexes>(
     }
     // It goes back in runs of revisions, each gathered newest first. A key's version says when it
     // was written, so only the times at which a key did not exist have to be searched.
-    let mut version = keys.single_key().and_then(|key| view.head.get(key));
     let (mut past, mut through, start) = (Past::new(), view.revision(), after.max(floor));
     loop {
         let from = match version {

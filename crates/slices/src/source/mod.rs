@@ -306,6 +306,7 @@ impl<I: Cataloged> Source<I> {
             None => {
                 let found = Found::Range {
                     view: self.view.clone(),
+                    located: None,
                     floor: self.floor,
                     forgotten: self.forgotten.last_in(&slice.keys).min(self.floor),
                     known_from: self.forgotten.known_from.min(self.floor),
