@@ -23,7 +23,7 @@ struct Fixture {
     lease: i64,
 }
 
-const FIXTURES: [Fixture; 7] = [
+const FIXTURES: [Fixture; 8] = [
     Fixture {
         directory: "store-v1",
         lease: 0x27135e08e4d0d92f,
@@ -58,14 +58,20 @@ const FIXTURES: [Fixture; 7] = [
         directory: "store-0.7.0",
         lease: 0x150af45c9630d51d,
     },
+    // Format 7.
+    Fixture {
+        directory: "store-0.8.0",
+        lease: 0x3a59860d9ef38af3,
+    },
 ];
 
-/// Each has pods of over 1 KiB in its snapshot and in its log, which formats 5 and 6 compress. Its file
+/// Each has pods of over 1 KiB in its snapshot and in its log, which formats 5 to 7 compress. Its file
 /// `events` is what `etcdctl watch` printed of all that. The flag says whether it has a record of collections.
-const OBJECTS: [(&str, bool); 3] = [
+const OBJECTS: [(&str, bool); 4] = [
     ("objects-0.5.0", false),
     ("objects-0.6.0", true),
     ("objects-0.7.0", true),
+    ("objects-0.8.0", true),
 ];
 
 fn path(fixture: &str, name: &str) -> PathBuf {
