@@ -29,3 +29,12 @@ Without that wait, the old history was freed on one thread while another read th
 
 **What is left.** With `MIMALLOC_ARENA_PURGE_MULT=0`, which makes freeing slow, two runs still took 2,866 and 3,623 MiB, against 3,212 to 4,288 without the wait.
 So another thread may sometimes be the last to hold the old history. We have not traced that. By reading, a backup that is being taken from that member still holds the old state.
+
+## A third cause, by reading
+
+0.7.0 later failed the script four times in four, with 3,800 to 4,200 MiB. On a busy machine we could not repeat that: b8c69d65 took 2,488 to 2,670 in three runs.
+But two tasks always hold a view for up to 100 ms, so it is they that free the old events. On many idle cores, much of a snapshot is read in that time.
+
+**Fix.** A member that drops 64 MiB or more waits until it has been freed, for at most 2 s (`crates/store/src/replica.rs`).
+
+**Test.** `a_restore_waits_until_another_thread_has_let_go_of_a_large_history`.

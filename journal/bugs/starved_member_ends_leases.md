@@ -14,7 +14,12 @@ processor time thus fell further behind.
 
 **Mended in part.** A stream's late renewals now go on together (`crates/etcd/src/renewals/batches.rs`). These are single runs on a busy machine, with optimized builds:
 
-@TABLE@
+| 4,000 renewals a second, at a follower whose syncs take 0.4 s | A call for each | Together |
+| --- | --- | --- |
+| Its core-seconds in 12 s. With a quick disk, 0.7.0 takes 0.3 | 3.6 | 1.6 |
+| Leases lost if it also has a niceness of 10, 13 or 16 beside a busy loop | 4,000; 409; 4,000 | 4,000; 0; 4,000 |
+
+Other programs shared those cores, so the last row does not show where the threshold lies.
 
 **Test.** `a_member_passes_many_renewals_on_in_few_calls_and_answers_each`, and `bugs/scripts/starved_member_ends_leases.py` for what is left.
 
