@@ -12,7 +12,8 @@ The decisions stand. All figures are single runs on a busy machine.
 | A read that waited for the copy got 429 after 15 s | It is held for up to 55 s, while a piece of the copy has arrived in the last 15 | A longer wait for every read would also hold those at a stalled cache |
 
 `ten-million` at a tenth of its size, on eight cores: a member was ready 4.0 s after a start of everything, and nodes had their pods after 4.2. The full cache served after 7.3 s, and after 2.5 when only the caches restarted.
-The member peaked at 2.6 GB and the cache at 2.2. No read was refused.
+The member peaked at 2.6 GB and the cache at 2.2. No read was refused. A backup took 7.3 s and 355 MiB, its restore 7.3 s, and the start from that 2.0 s.
+One core makes a backup, so ten times the data should take over a minute. Nothing limits how long it may take.
 
 ## Memory after a storm
 
