@@ -1,11 +1,12 @@
 //! Says which revisions a cache may call too old because etcd has held an election.
 //!
 //! The simulated etcd has no metrics, like that of k3s. A cache has sat through an election if its connection to
-//! the member that it reads is older than an earlier reading. If it has not, and the note lacks the new term, it
+//! the member that it reads is older than an earlier reading. If it has not, and the note lacks the new term (or there
+//! is none, and the term is new to the cache), it
 //! doubts the revisions up to the one that it finds. It also takes over the doubts that others have noted.
 //! A cache that has sat through every election has no excuse.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -34,6 +35,10 @@ struct Cache {
     /// The revision in its last reading that was not on an older connection.
     witnessed_after: Revision,
     doubted_below: Revision,
+    /// That of its last reading.
+    term: Option<u64>,
+    /// The caches that it has asked for data.
+    givers: BTreeSet<Host>,
 }
 
 /// One connection to a member of etcd. A reading is a read of the note on it, a status, and then a probe.
@@ -49,6 +54,8 @@ struct Seen {
     first_status: Option<u64>,
     /// The term in the note, while a reading is under way.
     noted_term: Option<u64>,
+    /// Whether a read has found no note since the last status, so that the next is part of a reading too.
+    has_found_nothing: bool,
     /// The number of the status in a reading that leaves nothing in doubt, until its probe is answered.
     unfinished_reading: Option<u64>,
 }
@@ -72,13 +79,41 @@ impl Elections {
     /// A cache that takes data from others gets their doubts too, but none about what it has witnessed itself.
     pub fn may_inherit_doubt(&self, cache: Host, revision: Revision) -> bool {
         let state = self.0.lock();
-        (state.caches.get(&cache))
-            .is_some_and(|it| revision < it.witnessed_after.min(state.doubted_below))
+        let (mut asked, mut takers) = (BTreeSet::from([cache]), vec![cache]);
+        while let Some(taker) = takers.pop() {
+            let Some(taker) = state
+                .caches
+                .get(&taker)
+                .filter(|it| revision < it.witnessed_after)
+            else {
+                continue;
+            };
+            let doubts = |giver| {
+                state
+                    .caches
+                    .get(giver)
+                    .is_some_and(|it| revision < it.doubted_below)
+            };
+            if taker.givers.iter().any(doubts) {
+                return true;
+            }
+            takers.extend(taker.givers.iter().filter(|it| asked.insert(**it)));
+        }
+        false
     }
 }
 
 impl Link {
+    /// Notes that its client has asked the cache on `giver` for data.
+    pub fn saw_call_to(&self, giver: Host) {
+        let mut state = self.elections.0.lock();
+        if let Some(taker) = state.caches.get_mut(&self.client) {
+            taker.givers.insert(giver);
+        }
+    }
+
     pub fn saw_range(&self, answer: &RangeResponse) {
+        self.seen.lock().has_found_nothing |= answer.kvs.is_empty();
         let finished = self.seen.lock().unfinished_reading.take();
         if let Some(status) = finished {
             let mut state = self.elections.0.lock();
@@ -95,10 +130,15 @@ impl Link {
         let (state, seen) = (&mut *self.elections.0.lock(), &mut *self.seen.lock());
         state.statuses += 1;
         let first_status = *seen.first_status.get_or_insert(state.statuses);
-        let Some(noted_term) = seen.noted_term.take() else {
+        let (noted_term, follows_read) = (
+            seen.noted_term.take(),
+            std::mem::take(&mut seen.has_found_nothing),
+        );
+        if noted_term.is_none() && !follows_read {
             return;
-        };
+        }
         let cache = state.caches.entry(self.client).or_default();
+        let noted_term = noted_term.or(cache.term.replace(term)).unwrap_or(term);
         let has_sat_through = first_status <= cache.last_reading;
         if has_sat_through || noted_term == term {
             seen.unfinished_reading = Some(state.statuses);

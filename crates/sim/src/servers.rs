@@ -35,6 +35,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
+use crate::elections::Link;
 use crate::etcd_front::EtcdLog;
 use crate::ledger;
 use crate::network::{Host, Network, url};
@@ -185,8 +186,11 @@ impl Boot {
                 self.host,
             ));
         }
+        let host = self.host;
         let http_side = Router::new().fallback(async move |request: Request<Body>| {
             if let Some(sharing) = cache.sharing().filter(|_| Sharing::is_for(&request)) {
+                let link: &Link = request.extensions().get().expect("the server adds it");
+                link.saw_call_to(host);
                 let late = |_| tonic::Status::deadline_exceeded("").into_http();
                 return sharing.respond(request).await.unwrap_or_else(late);
             }

@@ -30,7 +30,7 @@ use self::witness::{Evidence, Keeper, Witness};
 use crate::Era;
 use crate::barrier::Probe;
 use crate::timing::{PROBE_TIMEOUT, PROOF_TIMEOUT, duration_of};
-use crate::upstream::{Answer, Members, Server, ServerId, Upstream, absent_key};
+use crate::upstream::{Answer, Members, Server, ServerId, Upstream, absent_key, is_broken};
 
 /// How soon a cache hears of an acceptance, or of a restore that only another cache could notice.
 const READING_INTERVAL: Duration = Duration::from_secs(1);
@@ -431,8 +431,8 @@ impl Restores {
                         state.take_note(&stored);
                     }
                 }),
-                Ok(Err(refusal)) => self.note_refused_write(&refusal),
-                Err(_) => {}
+                Ok(Err(refusal)) if !is_passing(&refusal) => self.note_refused_write(&refusal),
+                _ => {}
             }
         }
         self.keeper.save().await;
@@ -469,6 +469,11 @@ impl Restores {
         }
         result
     }
+}
+
+/// Whether a call has failed for a lost connection or leader, so that the next may well succeed.
+fn is_passing(failure: &tonic::Status) -> bool {
+    is_broken(failure) || failure.code() == tonic::Code::Unavailable
 }
 
 impl State {
