@@ -20,15 +20,19 @@ use tokio::time::{sleep, timeout};
 
 use super::credential::rank_of;
 use super::link::{Answer, Link, has_lost_store};
+use super::offers::StoredOffer;
 use super::wire::Kind;
 use super::{Contact, PeerPort, Unchecked, wire};
 use crate::Peers;
 use crate::cuts::LARGE_STORE_BYTES;
-use crate::upstream::refill::{Attempt, Kept, Ledger, Piece, Provider, Rank, Reader};
+use crate::upstream::refill::{Attempt, Kept, Ledger, Piece, Provider, Rank, Reader, Turn};
 use crate::upstream::{ReplacedVersions, Transfer};
 
-/// The longest that etcd is left unread while other caches have yet to answer.
+/// The longest that other caches are counted on without an answer.
 const GREETING_PATIENCE: Duration = Duration::from_millis(400);
+/// The longest that etcd is left unread meanwhile. Caches that are starting too are slow to answer, since
+/// their ports are crowded.
+const WHOLE_PEER_PATIENCE: Duration = Duration::from_millis(120);
 /// How soon a starting cache hears of one that starts later.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(200);
 const TICK: Duration = Duration::from_millis(50);
@@ -61,13 +65,39 @@ impl Taking {
         })
     }
 
-    /// Completes once the origin should be read: when all other caches have answered, when one has a
-    /// whole copy, or after a moment.
+    /// Completes once the ledger knows which caches are on offer, or nobody waits for that any more.
+    pub async fn peers_known(&self) {
+        let mut ledger = self.attempt.ledger.subscribe();
+        tokio::select! {
+            biased;
+            () = self.greeted() => {}
+            _ = ledger.wait_for(Ledger::expects_peers) => {}
+        }
+    }
+
+    /// Completes when all other caches have answered, when one has a whole copy, or after a moment.
     pub async fn greeted(&self) {
-        let _over = self.attempt.upstream.peers.greeted.drop_guard_ref();
         let mut silent = self.silent.subscribe();
-        let have_answered = silent.wait_for(|it| it.as_ref().is_some_and(BTreeSet::is_empty));
-        _ = timeout(GREETING_PATIENCE, have_answered).await;
+        _ = (silent.wait_for(|it| it.as_ref().is_some_and(BTreeSet::is_empty))).await;
+    }
+
+    /// Lets that moment pass. The origin is read meanwhile, once a running cache has had time to answer.
+    pub async fn greet(&self) {
+        let _over = self.attempt.upstream.peers.greeted.drop_guard_ref();
+        let ledger = &self.attempt.ledger;
+        let greeting = async {
+            self.peers_known().await;
+            _ = timeout(WHOLE_PEER_PATIENCE, self.greeted()).await;
+            tracing::debug!("the copy no longer waits for other caches");
+            ledger.send_modify(|it| it.hold_origin(false));
+            self.greeted().await;
+        };
+        _ = timeout(GREETING_PATIENCE, greeting).await;
+        self.wait_for_nobody();
+        ledger.send_modify(|it| {
+            it.hold_origin(false);
+            it.expect_peers(0);
+        });
     }
 
     pub fn wait_for_nobody(&self) {
@@ -133,7 +163,31 @@ impl Taking {
             _ = (ledger.wait_for(is_large)).await;
         }
         (upstream.peers.offers).begin_copy(port, self.attempt.start.revision);
+        let others = self.take_place(port, &present).await;
+        if self.silent.borrow().is_none() {
+            (self.attempt.ledger).send_modify(|it| it.expect_peers(others.len()));
+        }
         upstream.peers.offers.write(upstream, port, &present).await
+    }
+
+    /// Tells the ledger where to begin among the caches of `offers`, and returns those but this one.
+    async fn take_place<'a>(&self, port: &PeerPort, offers: &'a [StoredOffer]) -> Vec<&'a Offer> {
+        let own_key = self
+            .attempt
+            .upstream
+            .peers
+            .offers
+            .credential(port)
+            .public_key();
+        let own_url = port.url.clone().await.unwrap_or_default();
+        let all = offers.iter().map(|it| &it.offer);
+        let mut others =
+            Vec::from_iter(all.filter(|it| it.public_key != own_key && it.url != own_url));
+        others.sort_by_key(|it| &it.url);
+        let position = others.partition_point(|it| it.url < own_url);
+        let offset = position as f64 / (others.len() + 1) as f64;
+        (self.attempt.ledger).send_modify(|it| it.take_place(rank_of(&own_key), offset));
+        others
     }
 
     async fn keep_time(&self) -> Infallible {
@@ -146,24 +200,11 @@ impl Taking {
 
     /// Follows each cache that is on offer, also those that come later.
     async fn follow_all(self: &Arc<Self>, port: &PeerPort, kept: &Kept) -> NotProvided {
-        let (upstream, own_key) = (
-            &self.attempt.upstream,
-            self.attempt
-                .upstream
-                .peers
-                .offers
-                .credential(port)
-                .public_key(),
-        );
+        let upstream = &self.attempt.upstream;
         let (mut followers, mut followed) = (JoinSet::new(), BTreeMap::<_, (Offer, _)>::new());
         loop {
             if let Ok(offers) = upstream.peers.offers.read(upstream).await {
-                let mut all = Vec::from_iter(offers.iter().map(|it| &it.offer));
-                all.sort_by_key(|it| &it.url);
-                let position = all.iter().position(|it| it.public_key == own_key);
-                let offset = position.map_or(0.0, |it| it as f64 / all.len() as f64);
-                (self.attempt.ledger).send_modify(|it| it.take_place(rank_of(&own_key), offset));
-                all.retain(|it| it.public_key != own_key);
+                let all = self.take_place(port, &offers).await;
                 let ranks = BTreeSet::from_iter(all.iter().map(|it| rank_of(&it.public_key)));
                 (self.silent).send_if_modified(|it| {
                     it.is_none().then(|| *it = Some(ranks.clone())).is_some()
@@ -354,7 +395,7 @@ impl<'a> PeerStream<'a> {
 }
 
 impl Provider for PeerStream<'_> {
-    async fn first_piece(&mut self, keys: &KeyRange) -> anyhow::Result<Piece> {
+    async fn first_piece(&mut self, keys: &KeyRange, _: Option<Turn<'_>>) -> anyhow::Result<Piece> {
         let mut answer = match self.scan.take().filter(|(_, rest)| rest == keys) {
             Some((answer, _)) => answer,
             None => {

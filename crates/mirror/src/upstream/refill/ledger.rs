@@ -17,10 +17,11 @@ const PATIENCE: Duration = Duration::from_millis(750);
 /// brings about twice as much.
 const USUAL_PACE: f64 = 50e6;
 
-/// So many streams fill etcd's links. More would only queue before probes, feeds and kube-apiserver's reads.
-const STREAMS_OF_ALL_CACHES: usize = 12;
-/// One reads while the other's page is decoded.
-const FEWEST_STREAMS: usize = 2;
+/// So many requests fill etcd's links. More would only queue before probes, feeds and kube-apiserver's reads.
+const REQUESTS_OF_ALL_CACHES: usize = 12;
+const FEWEST_REQUESTS: usize = 2;
+/// A page takes about as long to decode and pack for other caches as to arrive. Another stream asks meanwhile.
+pub const STREAMS_PER_REQUEST: usize = 2;
 
 /// Tells caches apart. Of two that read the same keys, the one with the lower rank goes on.
 pub type Rank = u64;
@@ -46,6 +47,14 @@ pub struct Ledger {
     claims: BTreeMap<Reader, KeyRange>,
     peers: BTreeMap<Rank, Peer>,
     origin: Pace,
+    /// The caches that are on offer, for as long as their answers are awaited.
+    expected_peers: usize,
+    /// The origin is not read yet, since one of those may have a whole copy.
+    is_held: bool,
+    /// Those that the origin has yet to answer.
+    requests: usize,
+    /// For how long the origin has had nothing to send, while a few peers still owed keys.
+    wait_for_stragglers: Duration,
 }
 
 #[derive(Clone)]
@@ -122,6 +131,30 @@ impl Ledger {
         (self.rank, self.offset) = (rank, offset);
     }
 
+    /// Counts so many caches as readers of the origin until they have answered.
+    pub fn expect_peers(&mut self, count: usize) {
+        self.expected_peers = count;
+    }
+
+    pub fn expects_peers(&self) -> bool {
+        self.expected_peers > 0 || !self.peers.is_empty()
+    }
+
+    pub fn hold_origin(&mut self, is_held: bool) {
+        self.is_held = is_held;
+    }
+
+    /// Whether a request may go to the origin now, if this cache alone may have `limit` of them there.
+    pub fn begin_request(&mut self, limit: usize) -> bool {
+        let may_ask = self.requests < limit.min(self.most_requests());
+        self.requests += usize::from(may_ask);
+        may_ask
+    }
+
+    pub fn end_request(&mut self) {
+        self.requests -= 1;
+    }
+
     /// Gives `reader` keys to read, if any are free. It takes the first part that `is_preferred`, and
     /// otherwise helps the others from the far end.
     pub fn claim(
@@ -130,8 +163,8 @@ impl Ledger {
         is_preferred: impl Fn(usize) -> bool,
     ) -> Option<KeyRange> {
         self.claims.remove(&reader);
-        let has_its_share =
-            reader.peer.is_none() && self.own_claims().count() >= self.most_streams();
+        let has_its_share = reader.peer.is_none()
+            && self.own_claims().count() >= STREAMS_PER_REQUEST * self.most_requests();
         if !self.is_cut || self.has_to_rest(reader) || has_its_share {
             return None;
         }
@@ -174,18 +207,18 @@ impl Ledger {
         Some(rest)
     }
 
-    /// Caches that read the origin together divide the streams among them.
-    fn most_streams(&self) -> usize {
+    /// Caches that read the origin together divide the requests among them.
+    fn most_requests(&self) -> usize {
         let is_reading = |peer: &&Peer| !peer.is_slow && !peer.is_whole;
-        let caches = 1 + self.peers.values().filter(is_reading).count();
-        STREAMS_OF_ALL_CACHES.div_ceil(caches).max(FEWEST_STREAMS)
+        let caches = 1 + (self.peers.values().filter(is_reading).count()).max(self.expected_peers);
+        REQUESTS_OF_ALL_CACHES.div_ceil(caches).max(FEWEST_REQUESTS)
     }
 
     /// The origin is spared for as long as a peer with a whole copy delivers.
     fn has_to_rest(&self, reader: Reader) -> bool {
         match reader.peer {
             Some(rank) => !self.peers.contains_key(&rank),
-            None => self.peers.values().any(|it| it.is_whole && !it.is_slow),
+            None => self.is_held || self.peers.values().any(|it| it.is_whole && !it.is_slow),
         }
     }
 
@@ -280,10 +313,21 @@ impl Ledger {
             peer.is_whole || (peer.promised.iter()).any(|it| !self.positions(it).is_empty())
         };
         let debtors = Vec::from_iter(self.peers.iter().filter(owes).map(|(rank, _)| *rank));
+        // If most still owe keys, this cache is itself the slow one.
+        let are_stragglers = 2 * debtors.len() <= self.peers.len()
+            && self.origin.pages > 0
+            && self.own_claims().next().is_none();
+        self.wait_for_stragglers = match are_stragglers {
+            true => self.wait_for_stragglers + elapsed,
+            false => Duration::ZERO,
+        };
         let patience = self.patience();
         for rank in debtors {
             let peer = self.peers.get_mut(&rank).expect("it was just found");
-            peer.arrears = (peer.arrears + elapsed).min(patience);
+            peer.arrears = match !peer.is_whole && self.wait_for_stragglers >= patience / 4 {
+                true => patience,
+                false => (peer.arrears + elapsed).min(patience),
+            };
             peer.is_slow |= peer.arrears == patience;
         }
     }

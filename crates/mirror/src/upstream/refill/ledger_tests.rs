@@ -142,14 +142,46 @@ fn a_whole_peer_spares_the_origin_until_it_stalls() {
 }
 
 #[test]
-fn caches_that_start_together_divide_the_streams_from_the_origin_among_them() {
-    for (peers, streams) in [(0, 12), (2, 4), (5, 2), (20, 2)] {
+fn caches_that_start_together_divide_the_requests_to_the_origin_among_them() {
+    for (peers, requests) in [(0, 12), (2, 4), (5, 2), (20, 2)] {
         let mut ledger = Ledger::new(range("a.."));
         ledger.cut(&Vec::from_iter(
             (b'b'..=b'z').map(|it| Bytes::from(vec![it])),
         ));
         (1..=peers).for_each(|rank| ledger.note_promises(rank, Vec::new()));
-        let claims = (0..20).filter_map(|number| claim(&mut ledger, Reader { number, ..ORIGIN }));
-        assert_eq!(claims.count(), streams);
+        let claims = (0..25).filter_map(|number| claim(&mut ledger, Reader { number, ..ORIGIN }));
+        assert_eq!(claims.count(), STREAMS_PER_REQUEST * requests);
+        assert_eq!(
+            (0..25).filter(|_| ledger.begin_request(99)).count(),
+            requests
+        );
+        ledger.end_request();
+        assert!(!ledger.begin_request(1) && ledger.begin_request(99));
+    }
+}
+
+#[test]
+fn caches_that_have_yet_to_answer_count_as_readers_and_may_hold_the_origin_back() {
+    let mut ledger = three_parts();
+    ledger.expect_peers(5);
+    ledger.hold_origin(true);
+    assert_eq!(claim(&mut ledger, ORIGIN), None);
+    ledger.hold_origin(false);
+    assert!(claim(&mut ledger, ORIGIN).is_some());
+    assert_eq!((0..25).filter(|_| ledger.begin_request(99)).count(), 2);
+}
+
+#[test]
+fn the_last_keys_are_taken_over_from_a_straggler_but_not_from_most_peers() {
+    for (second_owes, taken_over) in [("a..b", Some(range("g.."))), ("g..h", None)] {
+        let mut ledger = three_parts();
+        ledger.note_page_from_origin(1_000_000, Duration::from_millis(100));
+        ledger.receive(&range("a..g"));
+        ledger.note_promises(3, vec![range("g..")]);
+        ledger.note_promises(4, vec![range(second_owes)]);
+        wait(&mut ledger, 150);
+        assert_eq!(claim(&mut ledger, ORIGIN), None);
+        wait(&mut ledger, 50);
+        assert_eq!(claim(&mut ledger, ORIGIN), taken_over);
     }
 }

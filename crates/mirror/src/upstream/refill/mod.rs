@@ -20,10 +20,11 @@ use tidemark_replica::NotProvided;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use self::ledger::STREAMS_PER_REQUEST;
 pub use self::ledger::{Ledger, Rank, Reader};
 use self::origin::{MIN_PARTS, Origin, survey};
 use self::provider::Part;
-pub use self::provider::{Attempt, Kept, Piece, Provider};
+pub use self::provider::{Attempt, Kept, Piece, Provider, Turn};
 use super::peers::{Share, Taking, Unchecked};
 use super::source::Source;
 use crate::barrier::Probed;
@@ -74,6 +75,10 @@ async fn attempt_copy(
         upstream: upstream.clone(),
         start,
         ledger: watch::Sender::new(Ledger::new(upstream.keys().clone())),
+        most_requests: match upstream.settings.is_copy_awaited {
+            true => STEADY_STREAMS,
+            false => STREAMS,
+        },
     });
     let (share, taking) = (Share::begin(attempt.clone()), Taking::new(attempt.clone()));
     if !may_use_peers {
@@ -81,8 +86,12 @@ async fn attempt_copy(
     }
     let (kept, parts) = Kept::collect();
     let reading = async {
-        taking.greeted().await;
-        read_from_origin(&share, &kept).await
+        attempt.ledger.send_modify(|it| it.hold_origin(true));
+        let reading = async {
+            taking.peers_known().await;
+            read_from_origin(&share, &taking, &kept).await
+        };
+        futures::join!(taking.greet(), reading).1
     };
     tokio::select! {
         biased;
@@ -91,6 +100,7 @@ async fn attempt_copy(
         never = reading => match never {},
     }
     drop(kept);
+    tracing::debug!("the copy has all its keys");
     let (catalog, parts) = (upstream.catalog(), parts.await);
     let assembling = threads::run_alone(async move { assemble(catalog, parts, share) });
     let (copy, accepted, has_new_term) =
@@ -136,17 +146,21 @@ fn assemble(catalog: Arc<Catalog>, mut parts: Vec<Part>, share: Arc<Share>) -> C
 }
 
 /// Reads from the store whatever no other cache brings.
-async fn read_from_origin(share: &Arc<Share>, kept: &Kept) -> Infallible {
+async fn read_from_origin(share: &Arc<Share>, taking: &Taking, kept: &Kept) -> Infallible {
     let (attempt, upstream) = (&share.attempt, &share.attempt.upstream);
     let mut ledger = attempt.ledger.subscribe();
     tokio::select! {
         biased;
         _ = ledger.wait_for(|it| it.part_count().is_some()) => {}
-        () = cut_into_parts(attempt) => {}
+        () = cut_into_parts(attempt, taking) => {}
     }
     let parts = ledger.borrow().part_count().expect("it has just been cut");
     let is_awaited = upstream.settings.is_copy_awaited;
-    let streams = parts.min(if is_awaited { STEADY_STREAMS } else { STREAMS });
+    let streams = match ledger.borrow().expects_peers() {
+        true => STREAMS.min(STREAMS_PER_REQUEST * attempt.most_requests),
+        false => attempt.most_requests,
+    };
+    let streams = streams.min(parts);
     // Everyone waits for a later copy.
     let is_throttled = !is_awaited && !upstream.history.view().has_state;
     let is_long = parts as u64 > MIN_PARTS;
@@ -174,11 +188,12 @@ async fn read_from_origin(share: &Arc<Share>, kept: &Kept) -> Infallible {
     }
 }
 
-async fn cut_into_parts(attempt: &Attempt) {
+async fn cut_into_parts(attempt: &Attempt, taking: &Taking) {
     let upstream = &attempt.upstream;
     let mut source = Source::new(upstream, attempt.start, upstream.members.in_turn(0));
     loop {
-        match survey(&mut source).await {
+        let has_peers = attempt.ledger.borrow().expects_peers();
+        match survey(&mut source, has_peers, taking.greeted()).await {
             Ok(cuts) => return attempt.ledger.send_modify(|it| it.cut(&cuts)),
             Err(failure) => source.move_on("survey the keys", &failure).await,
         }
@@ -215,6 +230,9 @@ async fn read_parts(
 ) -> Infallible {
     let (attempt, reader) = (&share.attempt, Reader { peer: None, number });
     let pass_on = |piece: &Piece| share.add(piece);
+    if attempt.ledger.borrow().expects_peers() {
+        origin.connect().await;
+    }
     loop {
         let _turn = throttle.turn().await;
         attempt.claim(reader, &origin).await;

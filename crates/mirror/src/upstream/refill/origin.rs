@@ -12,7 +12,7 @@ use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
 use tidemark_proto::tidemark::v1::{Block, ScanRequest, SplitRequest};
 use tonic::Streaming;
 
-use super::provider::{Piece, Provider};
+use super::provider::{Piece, Provider, Turn};
 use crate::cuts::{self, MAX_PART_KEYS};
 use crate::index::{Record, admit};
 use crate::upstream::replaced::ReplacedVersions;
@@ -26,7 +26,7 @@ const MAX_PARTS: u32 = 4096;
 const MIN_PART_KEYS: u64 = 64;
 /// etcd holds several copies of a page while it sends it, and tells no sizes beforehand. So a stream's
 /// pages start small, and grow towards [`ETCD_PAGE_BYTES`] as far as the values so far allow.
-const ETCD_PAGE_KEYS: RangeInclusive<usize> = 8..=500;
+const ETCD_PAGE_KEYS: RangeInclusive<usize> = 8..=512;
 const ETCD_PAGE_BYTES: usize = 8 << 20;
 const ETCD_PAGE_GROWTH: usize = 8;
 /// etcd before 3.7 loads the values of a page even if only its keys are asked for, so large pages cost
@@ -58,6 +58,11 @@ impl Origin {
             page_keys: *ETCD_PAGE_KEYS.start(),
             scan: None,
         }
+    }
+
+    /// Spares the first request the wait for a connection. If this fails, that tries again.
+    pub async fn connect(&mut self) {
+        _ = self.source.channel().await;
     }
 
     /// Leaves the member for another.
@@ -103,8 +108,13 @@ impl Origin {
         })
     }
 
-    async fn next_page(&mut self, keys: &KeyRange) -> anyhow::Result<Piece> {
+    async fn next_page(
+        &mut self,
+        keys: &KeyRange,
+        turn: Option<Turn<'_>>,
+    ) -> anyhow::Result<Piece> {
         let page = page(&mut self.source, keys, self.page_keys as i64, false).await?;
+        drop(turn);
         let bytes: usize = page.kvs.iter().map(|kv| kv.value.len()).sum();
         let fitting = (page.kvs.len() * ETCD_PAGE_BYTES).checked_div(bytes);
         self.page_keys = (self.page_keys * ETCD_PAGE_GROWTH)
@@ -127,14 +137,18 @@ impl Origin {
 }
 
 impl Provider for Origin {
-    async fn first_piece(&mut self, keys: &KeyRange) -> anyhow::Result<Piece> {
+    async fn first_piece(
+        &mut self,
+        keys: &KeyRange,
+        turn: Option<Turn<'_>>,
+    ) -> anyhow::Result<Piece> {
         let scan = match self.scan.take().filter(|it| it.rest == *keys) {
             Some(scan) => Some(scan),
             None => self.open_scan(keys).await?,
         };
         let mut piece = match scan {
             Some(scan) => self.next_block(scan).await?,
-            None => self.next_page(keys).await?,
+            None => self.next_page(keys, turn).await?,
         };
         piece.check(keys, self.source.start.revision)?;
         self.replaced.complete_all(&mut piece.records).await;
@@ -161,8 +175,12 @@ fn leading_piece(keys: &KeyRange, revision: Revision, records: Vec<Arc<Record>>)
 }
 
 /// Finds the keys to cut the range at. Any member's will do. But mirrors that ask the same one get the
-/// same parts, and so the same blocks.
-pub async fn survey(source: &mut Source) -> anyhow::Result<Vec<Bytes>> {
+/// same parts, and so the same blocks. Reading all of etcd's keys for them waits for `last_resort`.
+pub async fn survey(
+    source: &mut Source,
+    has_peers: bool,
+    last_resort: impl Future,
+) -> anyhow::Result<Vec<Bytes>> {
     let mut rest = source.upstream.keys().clone();
     let (key, range_end) = rest.to_etcd();
     let request = SplitRequest {
@@ -183,12 +201,13 @@ pub async fn survey(source: &mut Source) -> anyhow::Result<Vec<Bytes>> {
             .step_by(stride)
             .collect());
     }
-    if source.upstream.keeps_cuts() {
+    if has_peers || source.upstream.keeps_cuts() {
         let key = KeyRange::key(&cuts::note_key(&source.upstream.settings));
         if let Some(note) = page(source, &key, 1, false).await?.kvs.first() {
             return Ok(cuts::decode(&note.value, &rest));
         }
     }
+    last_resort.await;
     let (mut cuts, mut page_keys) = (Vec::new(), MAX_PART_KEYS);
     loop {
         let page = page(source, &rest, page_keys as i64, true).await?;

@@ -23,8 +23,12 @@ pub struct Piece {
 
 /// Gives keys, and never freshness.
 pub trait Provider {
-    /// The first piece of `keys`, which begins where they do.
-    async fn first_piece(&mut self, keys: &KeyRange) -> anyhow::Result<Piece>;
+    /// The first piece of `keys`, which begins where they do. It drops `turn` once that has arrived.
+    async fn first_piece(
+        &mut self,
+        keys: &KeyRange,
+        turn: Option<Turn<'_>>,
+    ) -> anyhow::Result<Piece>;
 
     /// Whether it would rather read the part at this position than another.
     fn prefers(&self, _part: usize) -> bool {
@@ -37,6 +41,17 @@ pub struct Attempt {
     pub upstream: Arc<Upstream>,
     pub start: Probed,
     pub ledger: watch::Sender<Ledger>,
+    /// The most that this cache may have at the origin at once.
+    pub most_requests: usize,
+}
+
+/// Counts as a request at the origin until it is dropped.
+pub struct Turn<'a>(&'a Attempt);
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.0.ledger.send_modify(Ledger::end_request);
+    }
 }
 
 /// Consecutive pieces that one stream has kept.
@@ -124,6 +139,14 @@ impl Attempt {
         }
     }
 
+    async fn turn(&self) -> Turn<'_> {
+        let mut changes = self.ledger.subscribe();
+        while !(self.ledger).send_if_modified(|it| it.begin_request(self.most_requests)) {
+            _ = changes.changed().await;
+        }
+        Turn(self)
+    }
+
     /// Reads what `reader` has claimed, until the ledger gives the rest to another. Each piece is
     /// shown to `pass_on` before it is struck off, so that a claim never ends before its keys are on offer.
     pub async fn read_claim(
@@ -134,6 +157,10 @@ impl Attempt {
         pass_on: impl Fn(&Piece),
     ) -> anyhow::Result<()> {
         loop {
+            let turn = match reader.peer {
+                None => Some(self.turn().await),
+                Some(_) => None,
+            };
             let mut rest = None;
             self.ledger
                 .send_modify(|it| rest = it.rest_of_claim(reader));
@@ -141,7 +168,7 @@ impl Attempt {
                 return Ok(());
             };
             let began = Instant::now();
-            let piece = provider.first_piece(&rest).await?;
+            let piece = provider.first_piece(&rest, turn).await?;
             let took = began.elapsed();
             pass_on(&piece);
             if reader.peer.is_none() {
