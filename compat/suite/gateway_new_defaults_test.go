@@ -152,9 +152,10 @@ func TestGatewayHasInformersListAgainOnlyIfKubeAPIServerComesBackWithOtherGatesO
 		assert.Equal(t, round.expected, z.outcomeOf(round.kind, z.open(resume)), round.name)
 	}
 	// No second 410 follows when the leases of the earlier caches end.
-	open := z.open(z.listedAt(csiDrivers))
+	open, openSets := z.open(z.listedAt(csiDrivers)), z.open(z.listedAt(sets))
 	time.Sleep(10 * time.Second)
 	assert.Equal(t, "MODIFIED", z.outcomeOf(csiDrivers, open))
+	assert.Equal(t, "MODIFIED", z.outcomeOf(sets, openSets))
 }
 
 // The end of other defaults ends the kind's history, and it is a read that wakes the kind to notice that.
