@@ -133,6 +133,7 @@ pub struct Shown {
     build: OnceLock<upgrade::Build>,
     /// See [`peers::form_name`]. It is set before the history begins, if other caches may have the kind.
     form: OnceLock<String>,
+    frames: peers::SharedFrames,
     trimmed: Mutex<Trimmed>,
     /// Has the follower look at the mirror and at the readers' wishes. It is woken by the kind's
     /// own events, but not by those of the others.
@@ -177,6 +178,7 @@ impl Shown {
             defined_at: Mutex::default(),
             build: OnceLock::new(),
             form: OnceLock::new(),
+            frames: peers::SharedFrames::default(),
             trimmed: Mutex::default(),
             nudge: Notify::new(),
             give_up: CancellationToken::new(),

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::super::admit::Admitter;
 use super::super::{PATIENCE, Reach, Shown, Standing, Wanted};
+use super::frames;
 use super::wire::{self, Change, LAST_FRAME, Part, Question, Summary};
 
 /// A replay has taken 20 s at overloaded kube-apiservers, which a second one would only have slowed.
@@ -25,7 +26,6 @@ const LONGEST_LIST: Duration = Duration::from_secs(120);
 /// While a past is being fetched version by version, each answer gathers that for so long.
 const GATHERING: Duration = Duration::from_millis(200);
 const SICKNESS_CHECK: Duration = Duration::from_millis(100);
-const FRAMES_AT_ONCE: usize = 4;
 
 /// See [`tidemark_gateway::Memory::give_to_peer`]. A cache that `is_sick` lets nobody wait for it.
 pub async fn give(
@@ -96,7 +96,7 @@ pub async fn give(
                 (view.revision(), digest, unlike)
             }
         };
-        Ok((revision.0, digest, Arc::new(changes)))
+        Ok((revision.0, digest, changes))
     })
     .await?;
 
@@ -113,17 +113,17 @@ pub async fn give(
         revision,
         digest,
     };
-    let frames = stream::iter(wire::cut(&changes)).map(move |run| {
-        let changes = changes.clone();
-        run_pooled(async move { Ok(wire::encode(&changes[run], known_bases.into())) })
-    });
+    let frames = match part {
+        Part::Past { .. } => shown.frames.of_past(changes, known_bases),
+        Part::State => frames::unshared(changes, known_bases),
+    };
     let last = async move {
         giving.check()?;
         // It may have ended because it was found to be wrong.
         ensure!(!shown.has_ended(), "the kind's history has ended");
         Ok(LAST_FRAME)
     };
-    let body = frames.buffered(FRAMES_AT_ONCE).chain(stream::once(last));
+    let body = frames.map(Ok).chain(stream::once(last));
     let mut response = Response::new(Body::from_stream(body));
     *response.headers_mut() = wire::to_headers(&summary);
     Ok(response)

@@ -5,6 +5,7 @@
 //! whatever it lacks or refuses is asked of kube-apiserver. See journal/kinds-from-peers.md.
 
 mod claim;
+mod frames;
 mod give;
 #[cfg(test)]
 mod tests;
@@ -33,6 +34,7 @@ use tokio_util::codec::LengthDelimitedCodec;
 use tokio_util::io::StreamReader;
 
 pub use self::claim::STORE_PATIENCE;
+pub use self::frames::SharedFrames;
 pub use self::give::give;
 use self::wire::{Change, Part, Question, Summary};
 use super::admit::{Admitter, Listed};
