@@ -115,6 +115,12 @@ pub trait WatchCache: Send + Sync {
     /// given. It ends after a few seconds, or at any failure.
     fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed>;
 
+    /// The same for a reader that expects a change after its last revision, and so needs no early bookmark.
+    /// It may last longer.
+    fn replay_at_length(&self, after: i64, reached: i64) -> BoxStream<'static, Replayed> {
+        self.replay(after, Some(reached))
+    }
+
     /// The oldest revision to watch from, as its latest refusal named it. It is only the next to try.
     fn oldest_accepted(&self) -> Option<i64> {
         None
@@ -122,7 +128,7 @@ pub trait WatchCache: Send + Sync {
 
     /// How many watches one replay may have open here. Each takes one of the cache's seats in flow control.
     fn most_watches(&self) -> usize {
-        16
+        8
     }
 }
 

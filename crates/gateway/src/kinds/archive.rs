@@ -22,6 +22,8 @@ use crate::showing::{Archive, Replayed, Unfetched, Version, WatchCache};
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// kube-apiserver sends a bookmark 2 s before a watch's timeout, and none if that is 2 s or less.
 const REPLAY_SECONDS: u64 = 3;
+/// A saturated kube-apiserver can take longer than that over a stretch, and each new watch costs it much.
+const LONG_REPLAY_SECONDS: u64 = 8;
 
 #[derive(Clone)]
 pub struct KindArchive {
@@ -183,10 +185,15 @@ impl Archive for KindArchive {
     }
 }
 
-impl WatchCache for KindArchive {
-    fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed> {
+impl KindArchive {
+    fn watch(
+        &self,
+        after: i64,
+        reached: Option<i64>,
+        seconds: u64,
+    ) -> BoxStream<'static, Replayed> {
         let archive = self.clone();
-        let path = self.kind.watch_path(after, REPLAY_SECONDS) + "&allowWatchBookmarks=true";
+        let path = self.kind.watch_path(after, seconds) + "&allowWatchBookmarks=true";
         let replay = async_stream::stream! {
             let opened = match reached {
                 Some(revision) => archive.open_once_at(revision, &path).await,
@@ -210,8 +217,18 @@ impl WatchCache for KindArchive {
                 yield Replayed::Through(after);
             }
         };
-        let limit = tokio::time::sleep(Duration::from_secs(REPLAY_SECONDS + 1));
+        let limit = tokio::time::sleep(Duration::from_secs(seconds + 1));
         replay.take_until(limit).boxed()
+    }
+}
+
+impl WatchCache for KindArchive {
+    fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed> {
+        self.watch(after, reached, REPLAY_SECONDS)
+    }
+
+    fn replay_at_length(&self, after: i64, reached: i64) -> BoxStream<'static, Replayed> {
+        self.watch(after, Some(reached), LONG_REPLAY_SECONDS)
     }
 
     fn oldest_accepted(&self) -> Option<i64> {

@@ -97,6 +97,13 @@ impl WatchCache for OtherServer {
         alike.flat_map(move |it| it.replay(after, reached)).boxed()
     }
 
+    fn replay_at_length(&self, after: i64, reached: i64) -> BoxStream<'static, Replayed> {
+        let alike = self.0.clone().map(stream::iter).flatten_stream();
+        alike
+            .flat_map(move |it| it.replay_at_length(after, reached))
+            .boxed()
+    }
+
     fn oldest_accepted(&self) -> Option<i64> {
         self.0.peek()?.as_ref()?.oldest_accepted()
     }

@@ -10,8 +10,8 @@
 //! - The result reaches back only to the newest revision that could not be read.
 //!
 //! kube-apiserver ends a watch once 1,000 live events queue behind it, and it then still copies every event
-//! up to the present. A saturated one sends about 2,000 events before that, and those copies slow every
-//! later watch. So the slower the watches are, the more are opened side by side.
+//! up to the present. On a saturated server those copies slow every later watch. So the slower the watches
+//! are, the more are opened side by side, up to a few for each server.
 //! journal/replaying-side-by-side.md has the figures.
 
 mod coverage;

@@ -12,19 +12,25 @@ use super::watch::{End, Order, Report};
 use super::{Replay, Replayer};
 use crate::showing::Change;
 
-/// An idle kube-apiserver sends about so many events before it ends a watch, and a saturated one the least.
+/// An idle kube-apiserver sends about so many events before it ends a watch.
 const USUAL_EVENTS: f64 = 8192.0;
-const LEAST_EVENTS: f64 = 2048.0;
+/// A saturated one sends so many, if no watch has ended before. Shorter parts come no sooner, and leave it
+/// more to copy afterwards, which holds up the live changes.
+const LEAST_EVENTS: f64 = 4500.0;
 /// Each server gets at most so many watches before their speed is known.
-const FIRST_WATCHES: usize = 3;
+const FIRST_WATCHES: usize = 2;
 /// At 2,000 writes a second, kube-apiserver ends a watch after about this long.
 const WATCH_SECONDS: f64 = 0.5;
 /// A healthy server has opened a watch by then, and shown its speed.
 const TRIAL: Duration = Duration::from_millis(200);
 /// How long a doubtful replay waits to be refused.
 const DOUBT: Duration = Duration::from_secs(1);
-/// A rival costs its server as much as any watch, so it has to promise this many times the speed.
-const RIVAL_SPEEDUP: f64 = 3.0;
+/// A rival costs its server as much as any watch, so it has to promise this many times the speed,
+/// on a way that would otherwise take this long.
+const RIVAL_SPEEDUP: f64 = 4.0;
+const RIVAL_SECONDS: f64 = 2.0;
+/// A watch may take so long to open even at a server that then sends quickly.
+const RIVAL_DELAY: Duration = Duration::from_secs(1);
 /// A watch is closed once it is so far behind what others have read.
 const MAX_LAG_REVISIONS: i64 = 1024;
 /// A watch may go on for so long beyond the start of the next, in case that one is late.
@@ -372,11 +378,14 @@ impl<'a> Schedule<'a> {
         let Some(speed) = speed.filter(|_| !readers.iter().any(is_on_trial)) else {
             return;
         };
-        let needed = (leg.through - leg.after) as f64 / speed / WATCH_SECONDS;
-        let count = needed.min(self.likely_changes(leg) / LEAST_EVENTS).round() as usize;
+        let seconds = (leg.through - leg.after) as f64 / speed;
+        let count = (seconds / WATCH_SECONDS)
+            .min(self.likely_changes(leg) / LEAST_EVENTS)
+            .round() as usize;
         if count > 1 {
             self.cut(leg, Some(speed), count, now);
-        } else if needed > 1.0
+        } else if seconds > RIVAL_SECONDS
+            && readers.iter().all(|it| now - it.opened_at >= RIVAL_DELAY)
             && let Some(server) = self.quickest(leg.after, &busy, now)
             && self.servers[server].speed > speed * RIVAL_SPEEDUP
         {
@@ -439,11 +448,17 @@ impl<'a> Schedule<'a> {
     }
 
     fn open(&mut self, server: usize, part: Stretch, now: Instant) {
+        let limit = (part.through + OVERRUN_REVISIONS).min(self.through);
+        let later = Stretch {
+            after: limit,
+            through: self.through,
+        };
         let order = Order {
             id: self.opened,
             server,
             after: part.after,
-            limit: (part.through + OVERRUN_REVISIONS).min(self.through),
+            limit,
+            expects_later_change: self.likely_changes(later) > SAMPLE_CHANGES as f64,
         };
         self.opened += 1;
         self.watches.push(Watch {

@@ -337,14 +337,14 @@ async fn what_was_read_before_a_hole_is_kept_apart() {
     );
 }
 
-/// A change in every revision. It opens a watch in 0.3 s, and ends it after 2,400 changes, which take a second.
+/// A change in every revision. It opens a watch in 0.3 s, and ends it after 5,500 changes, which take 2.5 s.
 #[derive(Default)]
 struct Saturated(Mutex<usize>);
 
 impl WatchCache for Saturated {
     fn replay(&self, after: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
         *self.0.lock() += 1;
-        let watch = OneSlowServer(1.into()).replay(after, None).take(2400);
+        let watch = OneSlowServer(1.into()).replay(after, None).take(5500);
         let slowed = watch.chunks(100).enumerate().then(|(nth, run)| async move {
             tokio::time::sleep(Duration::from_millis(if nth == 0 { 300 } else { 30 })).await;
             futures::stream::iter(run)
@@ -367,10 +367,10 @@ async fn saturated_servers_get_their_watches_side_by_side() {
     let revisions = replayed.changes.iter().map(|it| it.version.revision);
     assert!(revisions.eq(10_001..=HEAD));
     let watches: usize = servers.iter().map(|it| *it.0.lock()).sum();
-    // This is virtual time. One watch after another at each server would take 16 s, and 38 watches.
+    // This is virtual time. One watch after another at each server would take 14 s, and 17 watches.
     let took = began.elapsed();
     assert!(
-        took < Duration::from_secs(2) && watches <= 48,
+        took < Duration::from_secs(3) && watches <= 24,
         "{took:?}, {watches}"
     );
 }

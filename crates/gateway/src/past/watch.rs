@@ -17,6 +17,8 @@ pub struct Order {
     pub after: i64,
     /// It reads no further than this revision.
     pub limit: i64,
+    /// Whether the kind has very likely changed after that.
+    pub expects_later_change: bool,
 }
 
 /// What a watch has read since its last report.
@@ -42,7 +44,10 @@ pub async fn read(server: Arc<dyn WatchCache>, order: Order, reports: UnboundedS
     let Order {
         id, after, limit, ..
     } = order;
-    let watch = server.replay(server.start_for(after), Some(limit + 1));
+    let watch = match order.expects_later_change {
+        true => server.replay_at_length(server.start_for(after), limit + 1),
+        false => server.replay(server.start_for(after), Some(limit + 1)),
+    };
     let mut batches = watch.ready_chunks(EVENTS_PER_REPORT);
     let (mut whole, mut unreported, mut has_heard_all) = (after, Vec::<Change>::new(), false);
     loop {

@@ -1,8 +1,8 @@
 //! Reads from the store the versions that a replay's changes replaced, while the replay is under way.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::stream::BoxStream;
@@ -107,12 +107,12 @@ impl Drop for Batch {
     }
 }
 
-impl WatchCache for Listened {
-    fn start_for(&self, revision: i64) -> i64 {
-        self.source.start_for(revision)
-    }
-
-    fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed> {
+impl Listened {
+    fn listen(
+        &self,
+        after: i64,
+        watch: BoxStream<'static, Replayed>,
+    ) -> BoxStream<'static, Replayed> {
         let mut batch = Batch {
             listener: self.listener.clone(),
             before: Revision(after),
@@ -126,7 +126,21 @@ impl WatchCache for Listened {
             }
             _ => {}
         };
-        self.source.replay(after, reached).inspect(listen).boxed()
+        watch.inspect(listen).boxed()
+    }
+}
+
+impl WatchCache for Listened {
+    fn start_for(&self, revision: i64) -> i64 {
+        self.source.start_for(revision)
+    }
+
+    fn replay(&self, after: i64, reached: Option<i64>) -> BoxStream<'static, Replayed> {
+        self.listen(after, self.source.replay(after, reached))
+    }
+
+    fn replay_at_length(&self, after: i64, reached: i64) -> BoxStream<'static, Replayed> {
+        self.listen(after, self.source.replay_at_length(after, reached))
     }
 
     fn oldest_accepted(&self) -> Option<i64> {

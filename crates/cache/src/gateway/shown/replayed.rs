@@ -1,9 +1,9 @@
 //! Turns a replay by kube-apiserver into events, each with the version that it replaced.
 //! Nothing here touches a socket or a clock.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 use tidemark_gateway::{Change, Version};
 use tidemark_history::{Key, Revision};
@@ -114,14 +114,22 @@ impl Unlinked {
             .all(|it| replayed.contains(&(it.mod_revision, &it.key)))
             .then_some(())?;
         let mut state: HashMap<_, _> = before.into_iter().map(|it| (it.key.clone(), it)).collect();
-        let events = self.records.into_iter().map(|record| {
+        let changes = self.records.into_iter().map(|record| {
             let previous = match record.is_tombstone() {
                 true => Some(state.remove(&record.key)?),
                 false => state.insert(record.key.clone(), record.clone()),
             };
-            Some(Event::new(index, record, previous))
+            Some((record, previous))
         });
-        events.collect()
+        let changes = changes
+            .collect::<Option<Vec<_>>>()?
+            .into_par_iter()
+            .with_min_len(1024);
+        Some(
+            changes
+                .map(|(record, previous)| Event::new(index, record, previous))
+                .collect(),
+        )
     }
 }
 

@@ -193,7 +193,10 @@ async fn get(shown: &Shown, form: &str, part: Part) -> anyhow::Result<()> {
         };
     };
     let mut changes = shown.reach.subscribe();
-    let first_floor = changes.borrow().floor.min(Revision(through));
+    // The history has a view a moment before it says what is on its way.
+    let is_known = |reach: &Reach| reach.floor.0 < i64::MAX || reach.lowest.0 == i64::MAX;
+    let known = changes.wait_for(is_known).await.map(|it| it.floor)?;
+    let first_floor = known.min(Revision(through));
     let is_over = |reach: &Reach| {
         is_all_for_now(reach, wanted, through) || reach.floor < first_floor || reach.has_lost_supply
     };

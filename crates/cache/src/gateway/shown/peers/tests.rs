@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use futures::StreamExt;
+use futures::future::join_all;
 use tidemark_history::{KnownBases, Revision, Snapshot};
 use tidemark_mirror::Record;
 
@@ -9,7 +11,7 @@ use super::super::matcher::Matcher;
 use super::super::past::Past;
 use super::super::tests::Cluster;
 use super::wire::{self, Change};
-use super::{give, past_of, state_of};
+use super::{SharedFrames, give, past_of, state_of};
 
 fn sent(cluster: &Cluster, changes: &[Change]) -> anyhow::Result<Vec<Change>> {
     let frames = wire::cut(changes).into_iter();
@@ -144,4 +146,34 @@ fn a_peer_sends_only_the_objects_that_are_shown_otherwise_than_they_are_stored()
     // Nor does that word cover a version that the peer does not have.
     cluster.put_decoded("p", &plain.value.to_bytes());
     assert!(state_of(&admitter, &cluster.store.draft().head, digest, unlike).is_err());
+}
+
+#[tokio::test]
+async fn takers_of_overlapping_pasts_share_frames_and_each_gets_just_its_own_range() {
+    let mut cluster = Cluster::new();
+    cluster.put("x");
+    let template = cluster.store.draft().head.records().get(0).unwrap().clone();
+    let version = |revision| {
+        Arc::new(Record {
+            value: vec![7; 5000][..].into(),
+            version: 1,
+            create_revision: Revision(revision),
+            ..Record::tombstone(template.key.clone(), Revision(revision))
+        })
+    };
+    let all = Vec::from_iter((0..4000).map(|it| (version(100 + it / 2), None)));
+    let shared = SharedFrames::default();
+    let ranges = [0..3900, 20..4000];
+    let streams =
+        (ranges.clone()).map(|it| shared.of_past(all[it].to_vec(), KnownBases::ALL.into()));
+    let given = join_all(streams.map(StreamExt::collect::<Vec<_>>)).await;
+    for (frames, range) in given.iter().zip(ranges) {
+        let decode = |frame: &bytes::Bytes| {
+            wire::decode_frame(cluster.admitter.collection(), &frame[4..]).unwrap()
+        };
+        let taken = frames.iter().flat_map(decode).map(|it| it.0.mod_revision);
+        assert!(taken.eq(all[range].iter().map(|it| it.0.mod_revision)));
+    }
+    let is_shared = |it: &&bytes::Bytes| given[1].iter().any(|other| other.as_ptr() == it.as_ptr());
+    assert!(given[0].iter().filter(is_shared).count() > given[0].len() / 2);
 }
