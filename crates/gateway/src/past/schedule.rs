@@ -94,6 +94,7 @@ struct Watch {
     /// It has read the revisions up to this one.
     position: i64,
     opened_at: Instant,
+    moved_at: Instant,
 }
 
 impl Watch {
@@ -182,7 +183,7 @@ impl<'a> Schedule<'a> {
             after: watch.position,
             through: report.whole + i64::from(is_last),
         };
-        watch.position = read.through;
+        (watch.position, watch.moved_at) = (read.through, now);
         self.sample.0 += report.changes.len();
         self.sample.1 += read.through - read.after;
         self.coverage.add(read, report.changes);
@@ -384,12 +385,17 @@ impl<'a> Schedule<'a> {
             .round() as usize;
         if count > 1 {
             self.cut(leg, Some(speed), count, now);
-        } else if seconds > RIVAL_SECONDS
-            && readers.iter().all(|it| now - it.opened_at >= RIVAL_DELAY)
+        } else if readers.iter().all(|it| now - it.opened_at >= RIVAL_DELAY)
             && let Some(server) = self.quickest(leg.after, &busy, now)
-            && self.servers[server].speed > speed * RIVAL_SPEEDUP
         {
-            self.open(server, leg, now);
+            let is_quicker =
+                seconds > RIVAL_SECONDS && self.servers[server].speed > speed * RIVAL_SPEEDUP;
+            // Towards the end, the whole replay waits for this leg.
+            let has_paused = readers.iter().all(|it| now - it.moved_at >= RIVAL_DELAY);
+            let is_late = has_paused || seconds > RIVAL_DELAY.as_secs_f64();
+            if is_quicker || is_late && self.open_at(server) == 0 {
+                self.open(server, leg, now);
+            }
         }
     }
 
@@ -465,6 +471,7 @@ impl<'a> Schedule<'a> {
             order,
             position: part.after,
             opened_at: now,
+            moved_at: now,
         });
     }
 }
