@@ -67,3 +67,17 @@ The [sizing rules](../docs/deployment.md#sizing) still hold. They give 8 GB for 
 The real nodes' resume is 8% slower here and was 40% slower above. Both builds moved, and we know of no change that would help, so we take the difference for noise.
 
 No cache in these runs lives for a minute. So they miss [the cost of returning memory](bugs/idle_cache_keeps_its_peak.md), which a tester measured beside other load: 8 to 15% more processor time for lists, and 18 to 21% for scans.
+
+## The store's rate since then
+
+One run of `writes` for each build, on 32 quiet cores. **The goal of 1.3 times is missed.** No change was made for its sake, and we take the gain to come from [smaller values](fixed-bases.md).
+
+| | 1d128150 | 001485e9 | Ratio |
+| --- | --- | --- | --- |
+| `few`, writes a second | 15,186 | 16,391 | 1.08 |
+| `flat-out` | 34,791 | 41,814 | 1.20 |
+| Its median, ms | 7.0 | 5.8 | |
+| `crowd` | 70,684 | 77,439 | 1.10 |
+
+Each member took three cores, and the simulator under five. So the 256 writers wait, and only a shorter path would raise their rate. In a profile on a busy machine, packing led with 6%, and finding keys had 3%.
+What is new in that path since 0.6.0 is the [round trip to the client](bugs/proxy_makes_client_write_twice.md) before each write. It keeps a write from being made twice, so it stays.

@@ -34,4 +34,7 @@ A disk from before the change lists three voters, so it waits for the same repor
 - Between the stop and the command, a crash still needs the stopped member back.
 - The member's id changes, and it is listed by its URL until it returns.
 
+By hand, on loopback, the store wrote again 0.15 s after a crashed member was started. That member then lost its disk, the suspended one returned with an old copy, and `disk-lost` brought back every write.
+The same worked with members of 0.7.0.
+
 `others_restart_after_a_crash_while_a_member_is_suspended` kills either member, and both, under writes. The suspended one returns once with its data and once without.

@@ -34,7 +34,7 @@ When client libraries relist is their own promise. The slice stream's contract i
 | Subject | What the code does | What changed |
 | --- | --- | --- |
 | Watches without proof: 10 s or 35 s | 35 s only while kube-apiserver has lost etcd too, since no other cache would do better and kube-apiserver keeps its own almost as long | guarantees names the exception |
-| Held reads: 15 s or 25 s | 15 s for the store. For kube-apiserver 10 s, or 25 s for older events and for a state that is made without a list | Both pages. kubernetes had given 25 s for a list too |
+| Held reads: 15 s or 25 s | 15 s for the store, or 55 s while a copy keeps arriving. For kube-apiserver 10 s, or 25 s for older events and for a state that is made without a list | Both pages. kubernetes had given 25 s for a list too |
 | A quiet watch never gets 410 | It never does for its age. All of a resource's watches end if its objects may have changed without an event, or if kube-apiserver cannot supply a change | guarantees names both. The promise stands against [two](bugs/burst_expires_idle_namespace_watch.md) [open bugs](bugs/deletion_elsewhere_cancels_quiet_watch.md) |
 | With only the API, a change of a CRD makes informers relist | Only those that are served from memory. A floor lives in etcd, so a forwarded watch behaves as at kube-apiserver | managed-kubernetes says so |
 | Lost audit events raise an alert | The rule read only the counter of a cache in front of kube-apiserver | The rule. Its case in `deploy/alerts_test.yml` failed before |
