@@ -23,8 +23,16 @@ Other programs shared those cores, so the last row does not show where the thres
 
 **Test.** `a_member_passes_many_renewals_on_in_few_calls_and_answers_each`, and `bugs/scripts/starved_member_ends_leases.py` for what is left.
 
-**Not built.** A member could tell the leader that it is behind, and the leader could stop counting. But then one sick follower, or one client that floods, would keep every lease of the store from ending,
-and every lock from passing on. A limit on that pause would only move the threshold, and it would not help renewals that wait at a cache.
+**etcd does the same.** With 1,000 leases and the same starved follower, it lost all of them, and none when the other follower was starved. We lost 991. Each ran once, and etcd without syncs.
+
+**Why no rule removes it.** These were judged by reasoning, and none was built. The leader cannot tell a holder that has died from one whose renewals are held up, and a dead holder's lease must end.
+
+| Rule | Why not |
+| --- | --- |
+| No lease ends while the leader cannot hear a member | With one member dead, no lock would ever pass on |
+| No lease ends while a member says that it is behind | One sick follower, or one client that floods, would do the same to the whole store. A starved member also says so late |
+| A lease ends only once the member that last renewed it has read all that it was sent | That member cannot know: under flow control, the renewals wait at the client. The leader must also give up on a silent member, and a starved one may be silent |
+| Any of these, for a limited time | It lengthens every lease, and only moves the threshold. None helps renewals that wait at a cache |
 
 **A wrong guess.** We first suspected slow commits, of which the leader counts up to 2 s each. With syncs of 0.4 to 1.5 s on all members, no run lost any of 4,000 leases, and with 0.7 and 1 s none of 12,000.
 
