@@ -1,6 +1,6 @@
 //! The set of served collections, read from TOML.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::collection::{Collection, CollectionId, Denied};
@@ -186,6 +186,36 @@ impl Catalog {
                 own.write_rights.restrict_to(&same.write_rights);
             }
         }
+    }
+
+    /// Replaces each collection that `earlier` declares alike by that one's, which its readers hold.
+    /// Both must have the same root, and be restricted alike.
+    pub fn share_unchanged(&mut self, earlier: &Self) {
+        let [own, former] = [&*self, earlier].map(|it| {
+            let all = it.declaration.iter().flat_map(Declaration::definitions);
+            BTreeMap::from_iter(all.map(|it| ((it.group.clone(), it.plural.clone()), it.canonical())))
+        });
+        for collection in &mut self.collections {
+            let name = (collection.group.clone(), collection.plural.clone());
+            let same = earlier.collection_of(collection.prefix.as_bytes());
+            if let Some(same) = same.filter(|it| it.id == collection.id && it.plural == name.1)
+                && own.get(&name) == former.get(&name)
+            {
+                *collection = same.clone();
+            }
+        }
+    }
+
+    /// The collections that it has beside those of `earlier`, unless it has changed or dropped any of
+    /// those. It must [share](Self::share_unchanged) them.
+    pub fn added_to(&self, earlier: &Self) -> Option<Vec<&Collection>> {
+        let is_shared = |it: &&Arc<Collection>| {
+            (earlier.collection_of(it.prefix.as_bytes())).is_some_and(|old| Arc::ptr_eq(old, it))
+        };
+        let (kept, added): (Vec<_>, Vec<_>) = self.collections.iter().partition(is_shared);
+        let keeps_all = kept.len() == earlier.collections.len()
+            && self.implied_namespaces.is_some() == earlier.implied_namespaces.is_some();
+        keeps_all.then(|| added.into_iter().map(|it| &**it).collect())
     }
 
     /// What it has beside the default collections. `None` if it was not made from those.

@@ -17,6 +17,7 @@ use crate::Mirror;
 use crate::barrier::{Holding, Probed};
 use crate::change::Change;
 use crate::index::{Event, Index, group_of};
+use crate::new_kinds;
 use crate::past_sharing::PastSharing;
 use crate::phase::{Course, Input, Phase, Step};
 use crate::refill::Refill;
@@ -364,9 +365,9 @@ impl<'a> Ingest<'a> {
         assert!(next.is_some(), "the feed has no end");
         let mut events = 0;
         let before = self.history.draft().revision();
-        while let Some(Ok(batch)) = next {
+        while let Some(Ok(mut batch)) = next {
             let keeper = &self.upstream.definitions;
-            if !keeper.claim_if_occupied(self.mirror).await || !keeper.follow(&batch.changes) {
+            if !keeper.claim_if_occupied(self.mirror).await || !self.follow_definitions(&mut batch) {
                 (self.is_redefined, next) = (true, Some(Err(Compacted)));
                 break;
             }
@@ -399,6 +400,19 @@ impl<'a> Ingest<'a> {
             tokio::task::yield_now().await;
         }
         next.transpose().map(drop)
+    }
+
+    /// Whether `batch` may be applied, under the definitions that it leaves.
+    fn follow_definitions(&mut self, batch: &mut Batch) -> bool {
+        let is_settled = matches!(self.phase, Phase::Whole(_) | Phase::Edge(_));
+        let takes_on = |catalog: &_| {
+            is_settled && {
+                self.history.advance(self.through);
+                new_kinds::take_on(self.mirror, self.history, catalog)
+            }
+        };
+        self.upstream.definitions.follow(&batch.changes, takes_on)
+            && new_kinds::decode_overtaken(&self.history.draft().indexes.catalog, &mut batch.changes)
     }
 
     fn end_watches_of_dropped_slices(&mut self) {
@@ -502,6 +516,11 @@ impl<'a> Ingest<'a> {
     }
 
     fn prepend(&mut self, past: Past) {
+        let catalog = &self.history.draft().indexes.catalog;
+        let mut versions = past.events.iter().flat_map(|it| it.versions());
+        if versions.any(|it| new_kinds::is_undecoded(catalog, it)) {
+            return self.stop_backfill();
+        }
         (self.upstream.metrics.backfilled).inc_by(past.events.len() as u64);
         self.history.prepend_events(past.floor, past.events);
         self.history.publish();

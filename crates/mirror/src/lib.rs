@@ -17,6 +17,7 @@ mod ingest;
 mod metrics;
 mod mirror;
 mod need;
+mod new_kinds;
 mod past_sharing;
 mod peers;
 mod phase;

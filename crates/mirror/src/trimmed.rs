@@ -47,6 +47,19 @@ impl Trimmed {
         }
     }
 
+    /// Call when the window, which begins at `floor`, gains these collections. Nothing was noted of
+    /// their keys' earlier events.
+    pub fn begin_collections(&mut self, added: &[&Collection], floor: Revision) {
+        let Some(quiet_from) = &mut self.quiet_from else {
+            return;
+        };
+        for collection in added {
+            for topic in [topic_of(collection, None), malformed_topic(collection)] {
+                quiet_from.note(topic, floor + 1);
+            }
+        }
+    }
+
     /// See [`crate::source::Source::was_quiet_from`].
     pub fn is_quiet_from(&self, view: &View, read: &Read, revision: Revision) -> bool {
         let (collection, owner) = (read.collection(), sole_owner(&read.selector));

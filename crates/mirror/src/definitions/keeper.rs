@@ -256,8 +256,8 @@ impl Keeper {
     }
 
     /// Call before `changes` are applied. If it returns false, they must not be, and the mirror has to
-    /// start over.
-    pub(crate) fn follow(&self, changes: &[Change]) -> bool {
+    /// start over. It offers a new catalog to `takes_on`, before anybody else can see that.
+    pub(crate) fn follow(&self, changes: &[Change], mut takes_on: impl FnMut(&Arc<Catalog>) -> bool) -> bool {
         let versions = changes.iter().map(|it| &it.record);
         for version in versions.filter(|it| *it.key == *self.key()) {
             let (earlier, revision) = (self.current(), version.mod_revision);
@@ -272,7 +272,8 @@ impl Keeper {
                     earlier.after_write(&self.own, record, revision)
                 }
             };
-            if !next.continues(&earlier) {
+            let are_served = earlier.refusal().is_none() && next.refusal().is_none();
+            if !(next.continues(&earlier) || are_served && takes_on(&next.catalog)) {
                 return false;
             }
             self.adopt(next);

@@ -2,8 +2,9 @@
 //!
 //! The store holds that in [a record](CollectionsRecord) under the prefix. A mirror reads it before it
 //! serves a window, and its feed brings every later change in order with the objects. A change that
-//! makes it serve anything differently is never applied: the mirror starts over instead. So a revision
-//! is handed out only under the record as of that revision, however long the process is paused.
+//! makes it serve anything differently is never applied: the mirror starts over instead, unless it only
+//! [adds collections](crate::new_kinds). So a revision is handed out only under the record as of that
+//! revision, however long the process is paused.
 //!
 //! This file is the decision alone. [`keeper`] reads and creates the record.
 
@@ -270,6 +271,7 @@ impl Definitions {
         if let Some(file) = own.file() {
             catalog.restrict_to(file);
         }
+        catalog.share_unchanged(&self.catalog);
         Ok(Arc::new(catalog))
     }
 }

@@ -446,6 +446,10 @@ impl Segment {
         };
         let mut replaced = ReplacedVersions::new(&upstream, source.start);
         changes.complete_damaged(&mut replaced).await;
+        // Some of the events may be of a collection that `indexes` lack.
+        if !Arc::ptr_eq(&indexes.catalog, &upstream.catalog()) {
+            return Err(GivenUp(through));
+        }
         let floor = changes.incomplete.unwrap_or(self.after);
         Ok(Past {
             floor,

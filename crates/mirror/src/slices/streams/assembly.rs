@@ -15,7 +15,7 @@ use crate::change::Change;
 use crate::upstream::Batch;
 
 pub struct Assembly {
-    catalog: Arc<Catalog>,
+    pub catalog: Arc<Catalog>,
     max_revision_bytes: usize,
     /// Every event up to here is in a batch that has been made.
     pub through: Revision,

@@ -381,7 +381,9 @@ impl SliceStream {
         if self.asks() > 0 {
             self.check_joins(!message.answers.is_empty(), position)?;
         }
-        let catalog = &self.blank.indexes.catalog;
+        // The mirror may have taken on a collection, and this message may answer a join of that.
+        let catalog = &self.upstream.catalog();
+        (self.blank.indexes.catalog, self.assembly.catalog) = (catalog.clone(), catalog.clone());
         Ok(read_update(&message, |entry, value| {
             admit_as(catalog, entry, value)
         })?)
