@@ -13,7 +13,7 @@ use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
 use prost::Message;
 use tidemark_consensus::{Config, MemoryDisk};
-use tidemark_kv::validate::{MAX_NESTED_OPERATIONS, encoded_txn};
+use tidemark_kv::validate::{MAX_NESTED_OPERATIONS, TxnLimit, encoded_txn};
 use tidemark_net::{Caller, Dialer, Peer};
 use tidemark_proto::etcdserverpb::{TxnRequest, request_op};
 use tidemark_proto::tidemark::v1::OrderRequest;
@@ -154,11 +154,11 @@ fn parts(txn: &TxnRequest) -> usize {
 
 /// Messages may be joined, so a small one repeated must trip the scan that precedes decoding.
 fn check_scan(message: &[u8]) {
-    _ = encoded_txn(message);
+    _ = encoded_txn(message, TxnLimit::DEFAULT);
     if let Ok(txn) = TxnRequest::decode(message)
         && let Some(copies) = MAX_NESTED_OPERATIONS.checked_div(parts(&txn))
     {
-        assert!(encoded_txn(&message.repeat(copies + 1)).is_err());
+        assert!(encoded_txn(&message.repeat(copies + 1), TxnLimit::DEFAULT).is_err());
     }
 }
 

@@ -32,6 +32,7 @@ pub struct Cache {
     pub(crate) shown_kinds: ShownKinds,
     /// Whether its etcd port has yet to learn where secrets lie. Until then no reader is served without the store.
     pub(crate) awaits_rules: AtomicBool,
+    pub(crate) txn_limit: tidemark_kv::validate::TxnLimit,
     http: Arc<HttpApi>,
 }
 
@@ -111,6 +112,7 @@ impl Cache {
     ) -> Arc<Self> {
         let hand_off = Arc::new(HandOff::new(mirror.clone()));
         let shedding = Shedding::new(&settings, mirror.as_ref().map_or(seed, |it| it.run_id()));
+        let txn_limit = settings.max_txn_ops;
         let http = HttpApi::new(
             settings,
             store.clone(),
@@ -127,6 +129,7 @@ impl Cache {
             awaits_rules: false.into(),
             shedding,
             shown_kinds: ShownKinds::default(),
+            txn_limit,
             http: Arc::new(http),
         })
     }

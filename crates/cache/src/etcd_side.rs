@@ -79,6 +79,10 @@ impl Backend for EtcdSide {
         self.mirror.history()
     }
 
+    fn txn_limit(&self) -> tidemark_kv::validate::TxnLimit {
+        self.cache.txn_limit
+    }
+
     fn acknowledged(&self) -> Arc<tidemark_etcd::Acknowledged> {
         self.mirror.acknowledged.clone()
     }

@@ -176,6 +176,9 @@ pub struct Settings {
     /// How long an Event is kept after it was last written over HTTP
     #[arg(long, default_value = "1h", value_name = "DURATION", value_parser = positive_duration)]
     pub event_ttl: Duration,
+    /// The most compares, or operations in a branch, of a transaction at --etcd-listen. The store's own limit applies too
+    #[arg(long, value_name = "COUNT", default_value_t)]
+    pub max_txn_ops: tidemark_kv::validate::TxnLimit,
 }
 
 /// To kube-apiserver a zero means "never". Taken at its word here, it would mean "at once".

@@ -151,10 +151,11 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
         shutdown.clone(),
     );
     let serve_etcd = async {
-        let Some(listener) = etcd_listener else {
+        let Some(mut listener) = etcd_listener else {
             return Ok(());
         };
         tracing::info!(address = %listener.local_addr(), "serving etcd v3");
+        listener.limits = Limits::ETCD;
         serve(listener, etcd_routes, shutdown.clone()).await
     };
     let steering = listener.steering.clone();

@@ -9,6 +9,7 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tidemark_history::{HistoryId, KeyRange, Reader, Revision, View};
 use tidemark_kube::Collection;
+use tidemark_kv::validate::TxnLimit;
 use tidemark_kv::{Protection, StoreKind, Timelines, TxnOutcome};
 use tidemark_load::Board;
 use tidemark_net::{FlowId, Policy};
@@ -38,6 +39,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Asked for once. A backend that also confirms writes through another API notes those there.
     fn acknowledged(&self) -> Arc<Acknowledged> {
         Arc::default()
+    }
+
+    /// How large a client's transaction may be.
+    fn txn_limit(&self) -> TxnLimit {
+        TxnLimit::DEFAULT
     }
 
     /// Who is answering, for response headers.

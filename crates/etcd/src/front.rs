@@ -33,6 +33,9 @@ const SMALL_RESPONSES_BYTES: usize = 64 << 20;
 const READING_WRITES: usize = 512;
 /// The memory for the watches themselves: about two million.
 const WATCH_BUDGET_BYTES: usize = 1 << 30;
+/// The memory for watches that are passed on: 8,192 of them. They take that much only while their
+/// clients do not read, which ends them. A program is often a cache's only client, so it gets most of it.
+const RELAY_BUDGET_BYTES: usize = 2 << 30;
 /// The memory for RangeStreams: 4,096 of them, if none is passed on.
 const RANGE_STREAM_BUDGET_BYTES: usize = 2 << 30;
 /// The memory for calls that wait for an upstream server to take them.
@@ -85,6 +88,7 @@ pub struct Front<B> {
     pub small_responses: Arc<Semaphore>,
     pub reading_writes: Queue,
     pub watch_budget: Queue,
+    pub relay_budget: Queue,
     /// For reads that are more than a get, but are answered on the threads that serve requests.
     pub small_reads: Queue,
     pub large_reads: Queue,
@@ -131,6 +135,7 @@ impl<B: Backend> Front<B> {
             small_responses: Arc::new(Semaphore::new(SMALL_RESPONSES_BYTES)),
             reading_writes: budget(READING_WRITES),
             watch_budget: budget(WATCH_BUDGET_BYTES),
+            relay_budget: budget_with_share(RELAY_BUDGET_BYTES, RELAY_BUDGET_BYTES / 4 * 3),
             small_reads: Queue::new(threads, PATIENCE..PATIENCE),
             passed_on_calls: budget(PASSED_ON_CALLS),
             large_reads: budget(LARGE_READS),

@@ -193,7 +193,9 @@ impl Catalog {
     pub fn share_unchanged(&mut self, earlier: &Self) {
         let [own, former] = [&*self, earlier].map(|it| {
             let all = it.declaration.iter().flat_map(Declaration::definitions);
-            BTreeMap::from_iter(all.map(|it| ((it.group.clone(), it.plural.clone()), it.canonical())))
+            BTreeMap::from_iter(
+                all.map(|it| ((it.group.clone(), it.plural.clone()), it.canonical())),
+            )
         });
         for collection in &mut self.collections {
             let name = (collection.group.clone(), collection.plural.clone());

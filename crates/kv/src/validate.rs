@@ -21,11 +21,54 @@ pub const MAX_VALUE_BYTES: usize = 3 << 20;
 pub const MAX_KEY_BYTES: usize = 64 << 10;
 /// The largest request, which bounds a transaction.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
+/// The default of a [`TxnLimit`], as in etcd.
+pub const MAX_OPERATIONS: usize = 128;
+/// The most compares and operations in a transaction and all those nested in it, unless a raised
+/// [`TxnLimit`] needs more.
+pub const MAX_NESTED_OPERATIONS: usize = 4096;
+/// The check for keys that are written twice compares each deletion with each put, while writes wait.
+const HIGHEST_LIMIT: usize = 10_000;
+
 /// The most compares, or operations in one branch, of a transaction. Nested transactions share
 /// what their parents leave.
-pub const MAX_OPERATIONS: usize = 128;
-/// The most compares and operations in a transaction and all those nested in it.
-pub const MAX_NESTED_OPERATIONS: usize = 4096;
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TxnLimit(usize);
+
+impl TxnLimit {
+    /// What etcd has unless it is told otherwise.
+    pub const DEFAULT: Self = Self(MAX_OPERATIONS);
+
+    /// It has room for full lists of compares and of both branches.
+    fn with_nested(self) -> usize {
+        MAX_NESTED_OPERATIONS.max(3 * self.0)
+    }
+}
+
+impl Default for TxnLimit {
+    fn default() -> Self {
+        Self::DEFAULT
+    }
+}
+
+impl std::fmt::Display for TxnLimit {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl std::str::FromStr for TxnLimit {
+    type Err = String;
+
+    /// Our own commands and caches rely on the default, so it cannot be lowered.
+    fn from_str(text: &str) -> Result<Self, String> {
+        (text
+            .parse()
+            .ok()
+            .filter(|it| (MAX_OPERATIONS..=HIGHEST_LIMIT).contains(it))
+            .map(Self))
+        .ok_or_else(|| format!("it must be from {MAX_OPERATIONS} to {HIGHEST_LIMIT}"))
+    }
+}
 
 /// Checks the key, or the start of the range, that a request names.
 pub fn key(key: &[u8]) -> Result<(), Error> {
@@ -64,7 +107,7 @@ pub fn delete_range(request: &DeleteRangeRequest) -> Result<(), Error> {
 }
 
 /// Counts a transaction's parts before it is decoded, since two bytes can decode to 150.
-pub fn encoded_txn(encoded: &[u8]) -> Result<(), Error> {
+pub fn encoded_txn(encoded: &[u8], limit: TxnLimit) -> Result<(), Error> {
     const COMPARE: u32 = 1;
     const REQUEST_TXN: u32 = 4;
     let (mut transactions, mut parts) = (vec![encoded], 0);
@@ -75,9 +118,9 @@ pub fn encoded_txn(encoded: &[u8]) -> Result<(), Error> {
             transactions.extend(
                 nested
                     .map(|(_, nested)| nested)
-                    .take(MAX_NESTED_OPERATIONS + 1),
+                    .take(limit.with_nested() + 1),
             );
-            if parts.max(transactions.len()) > MAX_NESTED_OPERATIONS {
+            if parts.max(transactions.len()) > limit.with_nested() {
                 return Err(Error::TooManyOperations);
             }
         }
@@ -86,8 +129,8 @@ pub fn encoded_txn(encoded: &[u8]) -> Result<(), Error> {
 }
 
 /// Checks a transaction, nested ones included. One that passes writes no key twice.
-pub fn txn(request: &TxnRequest) -> Result<(), Status> {
-    shape(request, MAX_OPERATIONS)?;
+pub fn txn(request: &TxnRequest, limit: TxnLimit) -> Result<(), Status> {
+    shape(request, limit.0)?;
     Writes::of_either_branch(request)?;
 
     Ok(())

@@ -367,7 +367,8 @@ impl<'a> Ingest<'a> {
         let before = self.history.draft().revision();
         while let Some(Ok(mut batch)) = next {
             let keeper = &self.upstream.definitions;
-            if !keeper.claim_if_occupied(self.mirror).await || !self.follow_definitions(&mut batch) {
+            if !keeper.claim_if_occupied(self.mirror).await || !self.follow_definitions(&mut batch)
+            {
                 (self.is_redefined, next) = (true, Some(Err(Compacted)));
                 break;
             }
@@ -412,7 +413,7 @@ impl<'a> Ingest<'a> {
             }
         };
         self.upstream.definitions.follow(&batch.changes, takes_on)
-            && new_kinds::decode_overtaken(&self.history.draft().indexes.catalog, &mut batch.changes)
+            && new_kinds::decode_overtaken(&self.upstream.catalog(), &mut batch.changes)
     }
 
     fn end_watches_of_dropped_slices(&mut self) {
@@ -516,9 +517,7 @@ impl<'a> Ingest<'a> {
     }
 
     fn prepend(&mut self, past: Past) {
-        let catalog = &self.history.draft().indexes.catalog;
-        let mut versions = past.events.iter().flat_map(|it| it.versions());
-        if versions.any(|it| new_kinds::is_undecoded(catalog, it)) {
+        if new_kinds::has_undecoded(&self.upstream.catalog(), &past.events) {
             return self.stop_backfill();
         }
         (self.upstream.metrics.backfilled).inc_by(past.events.len() as u64);

@@ -10,10 +10,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use tidemark_history::{History, KeyRange};
 use tidemark_kube::{Catalog, Decoded};
 
-use crate::change::Change;
-use crate::index::{Index, Record, admit_as};
-use crate::proof::Prefix;
 use crate::Mirror;
+use crate::change::Change;
+use crate::index::{Event, Index, Record, admit_as};
+use crate::proof::Prefix;
 
 /// Puts `history` under `catalog`, or returns false if the mirror has to start over. No refill may be
 /// under way, and `history` must have advanced past all its events.
@@ -23,13 +23,16 @@ pub fn take_on(mirror: &Mirror, history: &mut History<Index>, catalog: &Arc<Cata
         return false;
     };
     // Until it has found an object, the mirror looks for misplaced ones, and those depend on the catalog.
-    let has_found_object = *proof.prefix.borrow() == Prefix::Right
-        && !proof.awaits_object.load(Relaxed);
-    let keys = Vec::from_iter(added.iter().map(|it| KeyRange::prefix(it.prefix.as_bytes())));
-    let mut versions = view.events(view.floor, view.revision()).flat_map(|it| it.versions());
+    let has_found_object =
+        *proof.prefix.borrow() == Prefix::Right && !proof.awaits_object.load(Relaxed);
+    let keys = Vec::from_iter(
+        added
+            .iter()
+            .map(|it| KeyRange::prefix(it.prefix.as_bytes())),
+    );
     if !has_found_object
         || keys.iter().any(|it| !view.head.positions(it).is_empty())
-        || versions.any(|it| is_undecoded(catalog, it))
+        || has_undecoded(catalog, view.events(view.floor, view.revision()))
     {
         return false;
     }
@@ -39,17 +42,24 @@ pub fn take_on(mirror: &Mirror, history: &mut History<Index>, catalog: &Arc<Cata
     true
 }
 
-/// Whether `record` was read before its collection was in the `catalog`.
-pub fn is_undecoded(catalog: &Catalog, record: &Record) -> bool {
+/// Whether any version in `events` was read before its collection was in the `catalog`.
+pub fn has_undecoded<'a>(catalog: &Catalog, events: impl IntoIterator<Item = &'a Event>) -> bool {
+    (events.into_iter().flat_map(Event::versions)).any(|it| is_undecoded(catalog, it))
+}
+
+fn is_undecoded(catalog: &Catalog, record: &Record) -> bool {
     record.note.is_none() && !record.is_tombstone() && catalog.collection_of(&record.key).is_some()
 }
 
 /// Decodes the `changes` that the feed had read before the mirror took their collection on. Returns
 /// false if one is damaged, since only the feed can look for the version that it has replaced.
 pub fn decode_overtaken(catalog: &Catalog, changes: &mut [Change]) -> bool {
-    let versions = (changes.iter_mut()).flat_map(|it| it.previous.iter_mut().chain([&mut it.record]));
-    versions.filter(|it| is_undecoded(catalog, it)).all(|version| {
-        *version = admit_as(catalog, (&**version).into(), version.value.clone());
-        !matches!(version.note, Some(Decoded::Malformed(_)))
-    })
+    let versions =
+        (changes.iter_mut()).flat_map(|it| it.previous.iter_mut().chain([&mut it.record]));
+    versions
+        .filter(|it| is_undecoded(catalog, it))
+        .all(|version| {
+            *version = admit_as(catalog, (&**version).into(), version.value.clone());
+            !matches!(version.note, Some(Decoded::Malformed(_)))
+        })
 }

@@ -48,8 +48,8 @@ impl Windows {
         stream_bytes: 8 << 20,
         connection_bytes: 128 << 20,
     };
-    /// For streams that are read only as fast as some client reads. Even the 10,000 that our servers
-    /// allow cannot fill the connection's window together, so none stops another.
+    /// For streams that are read only as fast as some client reads. Even 10,000, which is more than a cache
+    /// puts on one, cannot fill the connection's window together, so none stops another.
     const RELAYED: Self = Self {
         stream_bytes: 192 << 10,
         connection_bytes: u32::MAX >> 1,

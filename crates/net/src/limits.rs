@@ -20,6 +20,10 @@ pub struct Limits {
     pub(crate) allows_pauses: bool,
     /// Whether HTTP/1.1 headers are written as Go writes them, which scripts may search for.
     pub(crate) capitalizes_headers: bool,
+    /// The most HTTP/2 streams on a connection.
+    pub(crate) streams: usize,
+    /// Whether clients are told of one more, so that they meet a refusal and do not wait for a free one.
+    pub(crate) refuses_excess_streams: bool,
     /// How long a client may leave unread an answer that is whole or forwarded. Services time their own streams.
     pub stall: Duration,
 }
@@ -33,7 +37,17 @@ impl Limits {
         header_count: None,
         allows_pauses: false,
         capitalizes_headers: false,
+        streams: 10_000,
+        refuses_excess_streams: false,
         stall: Duration::from_secs(60),
+    };
+
+    /// For a port that takes etcd's place. A gRPC client opens no second connection when the first is
+    /// full, and some open a stream for each watch.
+    pub const ETCD: Self = Self {
+        streams: 100_000,
+        refuses_excess_streams: true,
+        ..Self::OWN
     };
 
     /// No stricter than kube-apiserver, for a port that takes its place.

@@ -111,6 +111,7 @@ impl Boot {
             history_age,
             history_bytes: Some(history_bytes),
             quota_bytes: 1 << 30,
+            txn: Default::default(),
         };
         let dialer = self.network.dialer(self.host);
         let (routes, member) = tidemark_store::assemble(

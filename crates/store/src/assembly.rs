@@ -40,6 +40,8 @@ pub struct Limits {
     pub history_bytes: Option<usize>,
     /// Writes that would grow the live data beyond this are refused.
     pub quota_bytes: usize,
+    /// The size of a transaction.
+    pub txn: tidemark_kv::validate::TxnLimit,
 }
 
 /// Returns everything that a member serves, and the future that runs it.
@@ -62,12 +64,7 @@ pub fn assemble(
     let substitutes = Substitutes::new(&config, dialer.clone());
     let (node, runner) = Node::new(config, replica, disk.clone(), dialer);
     let member = Arc::new(Member::new(node, published));
-    let service = Service::new(
-        member.clone(),
-        limits.quota_bytes,
-        seed,
-        substitutes.clone(),
-    );
+    let service = Service::new(member.clone(), &limits, seed, substitutes.clone());
 
     let mut registry = Registry::default();
     member.node.register_metrics(&mut registry);

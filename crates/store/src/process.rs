@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use tidemark_consensus::{Config, Directory};
+use tidemark_kv::validate::TxnLimit;
 use tidemark_net::{SecurityArgs, parse_url};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -36,6 +37,9 @@ pub struct Options {
     /// Refuse writes that would grow the live data beyond this [default: two fifths of the memory, and at least 16GiB]
     #[arg(long, value_name = "SIZE")]
     quota_bytes: Option<ByteSize>,
+    /// The most compares, or operations in a branch, of a transaction. Give every member and cache the same
+    #[arg(long, value_name = "COUNT", default_value_t)]
+    max_txn_ops: TxnLimit,
     /// Write a snapshot once the log has grown by this, or by twice the size of the last snapshot if that is more
     #[arg(long, value_name = "SIZE", default_value = "256MiB")]
     snapshot_log_bytes: ByteSize,
@@ -139,7 +143,8 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
     (rayon::ThreadPoolBuilder::new().build_global()).context("cannot start threads")?;
     let security = options.security.load()?;
     security.deny(&options.denied)?;
-    let listener = security.bind(&options.listen)?;
+    let mut listener = security.bind(&options.listen)?;
+    listener.limits = tidemark_net::Limits::ETCD;
     let own_url = format!("{}://{}", security.scheme(), listener.local_addr());
     let mut config = options.member.config(own_url)?;
     config.snapshot_log_bytes = options.snapshot_log_bytes.as_u64();
@@ -153,6 +158,7 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
         quota_bytes: (options.quota_bytes)
             .map_or_else(crate::quota::default_bytes, |it| it.as_u64())
             as usize,
+        txn: options.max_txn_ops,
     };
     let disk = Arc::new(options.member.open_disk()?);
     ensure_not_moved(&*disk)?;

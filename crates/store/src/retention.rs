@@ -281,6 +281,7 @@ mod tests {
             history_age: Duration::MAX,
             history_bytes: None,
             quota_bytes: usize::MAX,
+            txn: tidemark_kv::validate::TxnLimit::DEFAULT,
         };
         assert_eq!(history_bytes(&limits, 0), 2 << 30);
         assert_eq!(history_bytes(&limits, 6 << 30), 3 << 30);

@@ -17,6 +17,7 @@ use tidemark_etcd::{Authority, Backend, Error, Responder, StopDelay, Store, Upst
 use tidemark_history::{HistoryId, Reader, Revision, View};
 use tidemark_kv::Protection;
 use tidemark_kv::query::header;
+use tidemark_kv::validate::TxnLimit;
 use tidemark_kv::{Timelines, TxnOutcome};
 use tidemark_mvcc::{Command, Outcome, ProtectedRevoke};
 use tidemark_net::{FlowId, Permit, Priority, parse_url};
@@ -59,6 +60,7 @@ pub(crate) struct Service(pub Arc<Requests>);
 pub(crate) struct Requests {
     pub member: Arc<Member>,
     pub admission: Admission,
+    txn_limit: TxnLimit,
     pub write_seconds: Histogram,
     pub wrong_states: Counter,
     countdowns: Mutex<Countdowns>,
@@ -77,12 +79,13 @@ pub(crate) struct Requests {
 impl Service {
     pub fn new(
         member: Arc<Member>,
-        quota_bytes: usize,
+        limits: &crate::Limits,
         seed: u64,
         substitutes: Arc<Substitutes>,
     ) -> Self {
         Self(Arc::new(Requests {
-            admission: Admission::new(member.published.clone(), quota_bytes),
+            admission: Admission::new(member.published.clone(), limits.quota_bytes),
+            txn_limit: limits.txn,
             member,
             write_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 15)),
             wrong_states: Counter::default(),
@@ -116,6 +119,10 @@ impl Backend for Service {
 
     fn history(&self) -> &Reader {
         self.0.member.published.history()
+    }
+
+    fn txn_limit(&self) -> TxnLimit {
+        self.0.txn_limit
     }
 
     fn responder(&self) -> Responder {

@@ -37,6 +37,7 @@ async fn start_member() -> Channel {
         history_age: Duration::from_secs(3600),
         history_bytes: Some(1 << 30),
         quota_bytes: 1 << 30,
+        txn: tidemark_kv::validate::TxnLimit::DEFAULT,
     };
     let disk = Arc::new(MemoryDisk::default());
     let (routes, member) = assemble(

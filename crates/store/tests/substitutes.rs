@@ -31,6 +31,7 @@ const LIMITS: Limits = Limits {
     history_age: Duration::from_secs(600),
     history_bytes: Some(1 << 30),
     quota_bytes: 1 << 30,
+    txn: tidemark_kv::validate::TxnLimit::DEFAULT,
 };
 
 fn plain_text() -> Security {

@@ -21,9 +21,10 @@ pub use write::{compact, delete_range, put};
 
 pub async fn txn<B: Backend>(mut call: Call<B>) -> Reply {
     let encoded = call.encoded_request().await?;
-    validate::encoded_txn(&encoded)?;
+    let limit = call.front.backend.txn_limit();
+    validate::encoded_txn(&encoded, limit)?;
     let request: TxnRequest = grpc::decode(encoded)?;
-    validate::txn(&request)?;
+    validate::txn(&request, limit)?;
     let footprint = Footprint::of(&request);
     call.check_compares(&request, &footprint).await?;
     if footprint.writes {

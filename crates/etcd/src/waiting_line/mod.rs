@@ -259,7 +259,7 @@ fn transaction(
     operations: impl IntoIterator<Item = Request>,
 ) -> Result<TxnRequest, Status> {
     let request = branch(conditions, operations, []);
-    validate::txn(&request)?;
+    validate::txn(&request, validate::TxnLimit::DEFAULT)?;
     Ok(request)
 }
 

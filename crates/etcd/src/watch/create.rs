@@ -126,12 +126,12 @@ impl<B: Backend> WatchStream<B> {
         if upstream.is_none() && objection.is_none() {
             upstream = upstream_at_floor(&self.call, &keys, Revision(request.start_revision)).await;
         }
-        let bytes = if upstream.is_some() {
-            RELAY_BYTES
-        } else {
-            WATCH_BYTES
-        } + request.key.len()
-            + request.range_end.len();
+        let front = self.call.front.clone();
+        let (budget, overhead) = match upstream {
+            Some(_) => (&front.relay_budget, RELAY_BYTES),
+            None => (&front.watch_budget, WATCH_BYTES),
+        };
+        let bytes = overhead + request.key.len() + request.range_end.len();
         if let (Some(upstream), None) = (&upstream, &objection) {
             self.choose_relay_channel(&**upstream)?;
         }
@@ -139,10 +139,7 @@ impl<B: Backend> WatchStream<B> {
         let memory = match objection {
             Some(objection) => Err(objection),
             None if upstream.is_some() && relay_channel.is_none() => Err(TOO_MANY.into()),
-            None => self
-                .call
-                .front
-                .watch_budget
+            None => budget
                 .try_admit(self.call.flow, bytes)
                 .ok_or_else(|| TOO_MANY.into()),
         };

@@ -257,7 +257,11 @@ impl Keeper {
 
     /// Call before `changes` are applied. If it returns false, they must not be, and the mirror has to
     /// start over. It offers a new catalog to `takes_on`, before anybody else can see that.
-    pub(crate) fn follow(&self, changes: &[Change], mut takes_on: impl FnMut(&Arc<Catalog>) -> bool) -> bool {
+    pub(crate) fn follow(
+        &self,
+        changes: &[Change],
+        mut takes_on: impl FnMut(&Arc<Catalog>) -> bool,
+    ) -> bool {
         let versions = changes.iter().map(|it| &it.record);
         for version in versions.filter(|it| *it.key == *self.key()) {
             let (earlier, revision) = (self.current(), version.mod_revision);

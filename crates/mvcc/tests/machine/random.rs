@@ -170,7 +170,7 @@ proptest! {
     ) {
         let (mut machine, mut never_restarted, mut model) = (started(), started(), Model::new());
         for (command, restart) in steps {
-            if matches!(&command, Command::Txn(request) if validate::txn(request).is_err()) {
+            if matches!(&command, Command::Txn(request) if validate::txn(request, validate::TxnLimit::DEFAULT).is_err()) {
                 continue;
             }
             let logged = Command::decode(command.encode()).unwrap();
@@ -194,7 +194,7 @@ proptest! {
     ) {
         let (mut machine, mut model, mut waiting) = (started(), Model::new(), Vec::new());
         for (command, read_at, publish) in steps {
-            if matches!(&command, Command::Txn(request) if validate::txn(request).is_err()) {
+            if matches!(&command, Command::Txn(request) if validate::txn(request, validate::TxnLimit::DEFAULT).is_err()) {
                 continue;
             }
             let expected = model.apply(&command);

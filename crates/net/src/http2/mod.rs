@@ -119,7 +119,7 @@ impl Driver {
         Self {
             io,
             socket_waker: peer.connection.socket_waker(),
-            session: Session::new(peer, respond, limits.head_bytes),
+            session: Session::new(peer, respond, limits),
             may_read: true,
             earliest: liveness.as_ref().map(|it| it.next_check),
             liveness,

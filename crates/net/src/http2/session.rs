@@ -17,17 +17,16 @@ use super::round_trips::RoundTrips;
 use super::stream::{Sender, Stream};
 use super::upload::{Backlog, FIRST_WINDOW_BYTES, Unread, Upload};
 use crate::dials::RequestCounter;
-use crate::{Peer, Responding};
+use crate::{Limits, Peer, Responding};
 
-const MAX_STREAMS: usize = 10_000;
 /// No more streams are opened until these have been polled. A request takes a kilobyte as soon as it
 /// is opened, and only its first poll can refuse it.
 const STREAMS_PER_BATCH: usize = 128;
-/// How much is read beyond a full batch, so that a ping is found behind all the requests that may be open.
-const MAX_UNHANDLED_BYTES: usize = MAX_STREAMS * 100;
+/// How much is read beyond a full batch, so that a ping is found behind 10,000 requests.
+const MAX_UNHANDLED_BYTES: usize = 10_000 * 100;
 /// Each change of the first window takes a walk through all streams. A client whose one read asks for
-/// more steps than this is sent away, since it could hold the thread for seconds.
-const MAX_WINDOW_CHANGES: usize = 4 * MAX_STREAMS;
+/// more steps than so many walks of a full connection is sent away, since it could hold the thread for seconds.
+const MAX_WINDOW_WALKS: usize = 4;
 /// How far a client may send ahead of the connection. Each stream has a smaller window of its own.
 const WINDOW_BYTES: usize = 8 << 20;
 /// The payload of the ping whose answer shows that a GOAWAY has arrived.
@@ -42,6 +41,7 @@ pub struct Session {
     pub peer: Peer,
     respond: Respond,
     max_head_bytes: usize,
+    max_streams: usize,
     /// The start of a frame, after any whole ones that wait for the next batch.
     unhandled: Vec<u8>,
     /// How much of that has been searched for pings. It covers all the whole frames.
@@ -92,12 +92,13 @@ struct Block {
 
 impl Session {
     /// The client's preface has been read. Ours is put in the outbox.
-    pub fn new(peer: Peer, respond: Respond, max_head_bytes: usize) -> Self {
+    pub fn new(peer: Peer, respond: Respond, limits: &Limits) -> Self {
+        let announced_streams = limits.streams + usize::from(limits.refuses_excess_streams);
         let settings = [
-            (frame::MAX_CONCURRENT_STREAMS, MAX_STREAMS as u32),
+            (frame::MAX_CONCURRENT_STREAMS, announced_streams as u32),
             (frame::INITIAL_WINDOW_SIZE, FIRST_WINDOW_BYTES as u32),
             (frame::MAX_FRAME_SIZE, frame::MAX_PAYLOAD_BYTES),
-            (frame::MAX_HEADER_LIST_SIZE, max_head_bytes as u32),
+            (frame::MAX_HEADER_LIST_SIZE, limits.head_bytes as u32),
         ];
         let settings = settings.map(|(name, value)| {
             let ([a, b], [c, d, e, f]) = (name.to_be_bytes(), value.to_be_bytes());
@@ -108,7 +109,8 @@ impl Session {
         Self {
             peer,
             respond,
-            max_head_bytes,
+            max_head_bytes: limits.head_bytes,
+            max_streams: limits.streams,
             unhandled: Vec::new(),
             searched: 0,
             opened: 0,
@@ -288,7 +290,7 @@ impl Session {
         let growth = first_window - std::mem::replace(&mut self.first_send_window, first_window);
         if growth != 0 {
             self.window_changes += self.streams.len();
-            if self.window_changes > MAX_WINDOW_CHANGES {
+            if self.window_changes > MAX_WINDOW_WALKS * self.max_streams {
                 return Err(Reason::ENHANCE_YOUR_CALM);
             }
             for (&id, stream) in &mut self.streams {
@@ -394,7 +396,7 @@ impl Session {
     }
 
     fn open(&mut self, id: u32, has_no_body: bool, fields: Fields) -> Result<(), Reason> {
-        if self.streams.len() >= MAX_STREAMS || matches!(self.stage, Stage::Closing(_)) {
+        if self.streams.len() >= self.max_streams || matches!(self.stage, Stage::Closing(_)) {
             return Err(Reason::REFUSED_STREAM);
         }
         let head_bytes = fields.bytes;

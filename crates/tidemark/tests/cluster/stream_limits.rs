@@ -1,4 +1,4 @@
-//! A cache's upstream allows only so many streams on one connection, as proxies do.
+//! Many streams on one connection. A cache's upstream may allow only a few, as proxies do.
 
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
@@ -97,6 +97,33 @@ async fn a_stream_may_pass_on_more_watches_than_one_connection_carries() {
     }
     client.put("/other", "").await;
     stream.events(MAX_STREAMS as usize + 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_may_open_a_stream_for_each_of_12_000_watches() {
+    let cluster = Cluster::start(1, 1).await;
+    for node in cluster.nodes() {
+        let (client, mut open) = (node.patient_etcd(), Vec::new());
+        for _ in 0..120 {
+            let watches = (0..100).map(|_| client.watch("/registry/quiet/", 0));
+            open.extend(futures::future::join_all(watches).await);
+        }
+        assert_eq!(client.get("/registry/quiet/a").await, None);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_client_may_have_3000_watches_passed_on() {
+    let cluster = Cluster::start(1, 1).await;
+    let client = cluster.caches[0].patient_etcd();
+    let mut stream = client.try_watch_stream().await.unwrap();
+    (0..3000).for_each(|nth| stream.create(watch_of(&format!("/other/{nth}"))));
+    for _ in 0..3000 {
+        let answer = stream.next().await;
+        assert!(answer.created && !answer.canceled, "{answer:?}");
+    }
+    client.put("/other/2999", "").await;
+    stream.events(1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -134,13 +134,62 @@ async fn running_caches_and_edges_serve_a_new_kind_at_once_and_their_watchers_re
 
     apply(&cluster, "").await;
     let later = store.put_pod("b", "n1").await;
-    for (cache, mut watch) in cluster.caches.iter().zip(watches) {
+    for (nth, (cache, mut watch)) in cluster.caches.iter().zip(watches).enumerate() {
         let on_n1 = format!("{TASKS}?{ON_N1}");
         assert_eq!(cache.http().names(&on_n1).await, ["one", "two"]);
-        while let Some(event) = watch.try_next().await.unwrap() {
-            assert_eq!(event["type"], "BOOKMARK");
+        // A full cache holds the tasks undecoded, and so starts over. An edge goes on if its source does.
+        let mut change = None;
+        while change.is_none()
+            && let Some(event) = watch.try_next().await.unwrap()
+        {
+            change = (event["type"] != "BOOKMARK").then(|| revision_of(&event["object"]));
         }
+        let expected = [None, Some(later), None, change.and(Some(later))];
+        assert_eq!(change, expected[nth]);
         expect_change(&mut cache.http().watch(&resume).await, "ADDED", "b", later).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_kind_that_has_no_objects_yet_ends_no_watch_and_loses_none_of_its_first() {
+    let mut cluster = Cluster::start(1, 1).await;
+    cluster.add_edge(0, &[]).start();
+    let first_cache = cluster.caches[0].proxied_etcd_url.clone();
+    cluster.add_cache(&first_cache, &[]).start();
+    cluster.add_edge_of(&first_cache, &[]).start();
+    cluster.ready().await;
+    let store = cluster.stores[0].etcd();
+    let before = store.put_pod("a", "n1").await;
+    let mut watches = Vec::new();
+    for cache in &cluster.caches {
+        cache.reached(before).await;
+        let resume = watch_path(before, "fieldSelector=spec.nodeName=n1");
+        watches.push(cache.http().watch(&resume).await);
+    }
+
+    // Its feed then reads the first task before it has applied the record.
+    cluster.caches[0].pause();
+    let applied = apply(&cluster, "").await;
+    let task = async |name: &str| {
+        let key = format!("/registry/example.com/tasks/a/{name}");
+        store.put(&key, r#"{"host":"n1"}"#).await
+    };
+    let first = task("first").await;
+    let later = store.put_pod("b", "n1").await;
+    cluster.caches[0].resume();
+
+    let on_n1 = format!("{TASKS}?{ON_N1}");
+    let mut of_tasks = Vec::new();
+    for (cache, watch) in cluster.caches.iter().zip(&mut watches) {
+        expect_change(watch, "ADDED", "b", later).await;
+        assert_eq!(cache.http().names(&on_n1).await, ["first"]);
+        let resume = format!("{on_n1}&watch=true&resourceVersion={applied}");
+        of_tasks.push(cache.http().watch(&resume).await);
+    }
+    let second = task("second").await;
+    for watch in &mut of_tasks {
+        expect_change(watch, "ADDED", "first", first).await;
+        expect_change(watch, "ADDED", "second", second).await;
     }
 }
 

@@ -40,6 +40,19 @@ fn puts(count: usize, value_bytes: usize) -> TxnRequest {
 }
 
 #[tokio::test]
+async fn an_operator_can_raise_the_size_of_a_transaction() {
+    let raised = ["--max-txn-ops=5000"];
+    let cluster = Cluster::builder().store_args(&raised).cache_args(&raised);
+    let cluster = cluster.start().await;
+    for node in cluster.nodes() {
+        let etcd = node.etcd();
+        assert!(etcd.kv().txn(puts(5000, 1)).await.is_ok());
+        assert_refused(etcd.kv().txn(puts(5001, 1)).await, "too many operations");
+        assert_eq!(etcd.list("/k/").await.0.len(), 5000);
+    }
+}
+
+#[tokio::test]
 async fn oversized_values_keys_and_transactions_are_refused() {
     let cluster = Cluster::builder().counting_from_one().start().await;
     for node in cluster.nodes() {
