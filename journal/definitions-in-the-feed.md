@@ -13,7 +13,7 @@ a new definition waited 5 s, and in a rolling change a watch could follow a list
 ## The rule, and why it holds
 
 1. A mirror reads the record after the probe that its feed starts from, and serves nothing before that. The read is linearizable, so the feed brings every later change. An edge's feed always follows that key.
-2. The ingest looks at each batch before it applies it. If the record now declares anything else, or is retired, the batch is dropped and the mirror starts over. So no view holds the revision of a change under the catalog from before it.
+2. The ingest looks at each batch before it applies it. If the record now declares anything else but [a new kind](#a-new-kind), or is retired, the batch is dropped and the mirror starts over. So no view holds the revision of a change under the catalog from before it.
 3. A request is parsed under one `Definitions`, and checks after each view and cursor that those are still current. They are replaced before the next window is published. If not, it is parsed again.
 4. The record says since when each name has had its meaning. A resume from before that gets 410. Dates are never dropped, so a change that was undone, or hidden by compaction, still counts.
 
@@ -47,6 +47,21 @@ That run showed that a cache under another prefix went on by the old record alon
 
 **Under faults.** For 75 s a field's path was flipped 69 times, under writes, while two full caches and two edges were paused or killed at random. Half of them had a file. Sixteen clients listed and then resumed anywhere:
 1,206 lists, 2,244 resumes and 98,021 revisions. None held an object or a revision from another definition than its list's.
+
+## A new kind
+
+At first every change made every cache end its watches and copy everything again, which was [a storm of our own making](bugs/new_kind_ends_every_watch.md). Now a mirror
+swaps its catalog in place if the record only adds collections, and it holds no version of any of their keys. Then nothing has to be decoded again. An edge never holds one.
+
+| What was under way with the old catalog | What happens to it |
+| --- | --- |
+| Batches that the feed has read ahead | The ingest decodes the new kind's records in them. If one is damaged, it starts over |
+| A slice stream | It takes the current catalog for each message |
+| A fetch of older events | It is made again. If it had finished, and has a key of the new kind, the window is extended no further |
+| What is known of trimmed events | It begins at the window's floor for the new kind. A built-in kind may be resumed from before its declaration, and would have looked quiet |
+
+A full cache still starts over if the kind has objects already, or had some in its window, during a refill, and while it has found no object at all under its prefix. Decoding
+held records anew would mean to replace them in the state, the window and its index of topics, with no event. We did not build that.
 
 ## The first prefix
 

@@ -776,7 +776,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An idle cache keeps its peak of memory](idle_cache_keeps_its_peak.md)
 - [With only the API and a small window, one reset can keep a cache listing a busy kind again and again](one_reset_keeps_watch_moving.md)
 - [Behind the shipped HAProxy, kubelets hear of their cache's death after 31 s](dead_cache_holds_kubelets.md)
-- [A client with one stream for each watch hangs at 10,000 watches](many_watch_streams_block_client.md) (**open**)
+- [A client with one stream for each watch hangs at 10,000 watches](many_watch_streams_block_client.md)
 
 ## Needless "too old"
 
@@ -902,7 +902,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An informer keeps a canary's defaults if its list is forwarded just after that build has left the record](relist_after_removal_keeps_canarys_defaults.md)
 - [With only the API, a lost connection on an idle etcd has a kind's lists forwarded until the next write](open_seam_keeps_stale_doubt.md)
 - [A quiet etcd watch is cancelled as compacted when its member restarts](restart_cancels_quiet_etcd_watch.md) (**open**)
-- [Declaring a kind ends the watches of all others](new_kind_ends_every_watch.md) (**open**)
+- [Declaring a kind ends the watches of all others](new_kind_ends_every_watch.md)
 
 ## Smaller
 
@@ -1085,8 +1085,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [While kube-apiserver is down, a cache tells a stranger which custom kinds are defined](outage_shows_custom_kinds.md)
 - [`kubectl drain` reports success and leaves the node schedulable](drain_leaves_node_schedulable.md)
 - [An operator's limit does not hold for forwarded reads](limit_spares_forwarded_reads.md)
-- [A cache forwards only about a thousand of one client's etcd watches](cache_refuses_second_thousand_of_watches.md) (**open**)
-- [The store's limit of 128 operations in a transaction cannot be raised](txn_limit_cannot_be_raised.md) (**open**)
+- [A cache forwards only about a thousand of one client's etcd watches](cache_refuses_second_thousand_of_watches.md)
+- [The store's limit of 128 operations in a transaction cannot be raised](txn_limit_cannot_be_raised.md)
 
 ## Tests
 

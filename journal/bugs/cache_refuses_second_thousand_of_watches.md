@@ -1,6 +1,6 @@
 # A cache forwards only about a thousand of one client's etcd watches
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of 0.7.0.
 
@@ -8,4 +8,6 @@ Status: open.
 
 **Cause.** A forwarded watch counts as 256 KiB (`RELAY_BYTES` in `crates/etcd/src/watch/create.rs`), and one client gets a quarter of the 1 GiB.
 
-**Test.** `bugs/scripts/cache_refuses_second_thousand_of_watches.py`, which is expected to fail.
+**Fix.** Forwarded watches have a budget of their own, of 2 GiB, and one client may take three quarters of it, as of the connections. The charge stays, since it is what a watch holds while its client does not read. A smaller window would have lowered it, and also the speed of a distant watch.
+
+**Test.** `bugs/scripts/cache_refuses_second_thousand_of_watches.py`, and `one_client_may_have_3000_watches_passed_on` in `crates/tidemark`.

@@ -1,6 +1,6 @@
 # A client with one stream for each watch hangs at 10,000 watches
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of 0.7.0.
 
@@ -8,4 +8,6 @@ Status: open.
 
 **Cause.** Our HTTP/2 server allows [10,000 streams on a connection](../../docs/limits.md). etcd's default is no limit.
 
-**Test.** `bugs/scripts/many_watch_streams_block_client.py`, which is expected to fail.
+**Fix.** A store's port and a cache's etcd port take 100,000 streams on a connection, which costs no more than ten connections did. They announce one more, so that a client at the limit is refused and does not wait. A cache's HTTP port keeps 10,000, since Go's HTTP client opens another connection.
+
+**Test.** `bugs/scripts/many_watch_streams_block_client.py`, and `a_client_may_open_a_stream_for_each_of_12_000_watches` in `crates/tidemark`.

@@ -1,6 +1,6 @@
 # Declaring a kind ends the watches of all others
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of 0.7.0.
 
@@ -8,4 +8,6 @@ Status: open.
 
 **Cause.** A mirror decodes values under one catalog, and starts over whenever that changes (`continues` in `crates/mirror/src/definitions/mod.rs`).
 
-**Test.** `bugs/scripts/new_kind_ends_every_watch.py`, which is expected to fail.
+**Fix.** A mirror [takes on added collections](../definitions-in-the-feed.md#a-new-kind) where it stands, if it holds none of their keys.
+
+**Test.** `bugs/scripts/new_kind_ends_every_watch.py`, and `a_kind_that_has_no_objects_yet_ends_no_watch_and_loses_none_of_its_first` in `crates/tidemark`.

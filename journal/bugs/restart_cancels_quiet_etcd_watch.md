@@ -8,4 +8,6 @@ Status: open.
 
 **Cause.** The Go client resumes after its last event, and asks for no progress notifications. The store compacts by age, and etcd only when it is told to.
 
+**Why it is still open.** A member could prove that the keys were quiet, as it does after a snapshot. But a watch from before an operator's compaction or a restore must be cancelled all the same, and the log has one command for that compaction and the store's own. Telling them apart takes a new command and a new field in snapshots.
+
 **Test.** `bugs/scripts/restart_cancels_quiet_etcd_watch.py`, which is expected to fail.

@@ -1,6 +1,6 @@
 # The store's limit of 128 operations in a transaction cannot be raised
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of 0.7.0.
 
@@ -8,4 +8,6 @@ Status: open.
 
 **Cause.** The limit is a constant (`MAX_OPERATIONS` in `crates/kv/src/validate.rs`).
 
-**Test.** `bugs/scripts/txn_limit_cannot_be_raised.py`, which is expected to fail.
+**Fix.** Stores and caches take `--max-txn-ops`, up to 10,000. It is checked only where a request arrives, so members that differ in it still apply the same log.
+
+**Test.** `bugs/scripts/txn_limit_cannot_be_raised.py`, and `an_operator_can_raise_the_size_of_a_transaction` in `crates/tidemark`.
