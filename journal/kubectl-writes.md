@@ -42,4 +42,5 @@ A string that one patch both adds and deletes is kept or not by chance there, un
 
 - A new object has no empty `status` until its second write, and every kind has a `generation`.
 - `helm install --create-namespace` fails unless namespaces are declared. It is not needed, since every namespace exists.
-- The answer to the deletion of a collection is always JSON.
+- The deletion of a collection always answers in JSON, and [refuses `resourceVersion`](bugs/deletecollection_drops_version_precondition.md).
+- YAML with [an unescaped line separator](bugs/yaml_line_separator_alters_text.md) is refused.

@@ -182,7 +182,7 @@ func chosenWrites(name string) (all []randomWrite) {
 	for _, kind := range []string{"configmaps", "secrets"} {
 		add("POST", core+kind, jsonType, `{"metadata":{"name":"NAME-fixed"},"immutable":true,"data":{"a":"YQ=="}`+map[string]string{"secrets": `,"type":"Opaque"`}[kind]+`}`)
 		add("PATCH", core+kind+"/NAME-fixed", strategicType, `{"data":{"a":"Yg=="}}`, `{"data":null}`, `{"immutable":false}`, `{"immutable":null,"data":{"b":""}}`,
-			`{"binaryData":{"b":"YQ=="}}`, `{"stringData":{"a":"a"}}`, `{"stringData":{"a":"b"}}`, `{"metadata":{"labels":{"a":"b"}}}`)
+			`{"binaryData":{"b":"YQ=="}}`, `{"type":"a.io/b"}`, `{"type":null,"data":{"a":"Yg=="}}`, `{"stringData":{"a":"a"}}`, `{"stringData":{"a":"b"}}`, `{"metadata":{"labels":{"a":"b"}}}`)
 		add("DELETE", core+kind+"/NAME-fixed", jsonType, ``)
 	}
 

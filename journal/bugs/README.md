@@ -1084,6 +1084,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A kept null makes its item fail `oneOf`, so every change to its list gets 422](kept_null_freezes_list.md)
 - [While kube-apiserver is down, a cache tells a stranger which custom kinds are defined](outage_shows_custom_kinds.md)
 - [`kubectl drain` reports success and leaves the node schedulable](drain_leaves_node_schedulable.md)
+- [One request deleted all declared namespaces](deletecollection_deletes_all_namespaces.md)
+- [The deletion of a collection ignored a precondition in its query](deletecollection_drops_version_precondition.md)
+- [An immutable secret's type could be changed](immutable_secret_changes_type.md)
+- [A line separator in a YAML body added spaces to a text](yaml_line_separator_alters_text.md)
 - [An operator's limit does not hold for forwarded reads](limit_spares_forwarded_reads.md)
 - [A cache forwards only about a thousand of one client's etcd watches](cache_refuses_second_thousand_of_watches.md)
 - [The store's limit of 128 operations in a transaction cannot be raised](txn_limit_cannot_be_raised.md)

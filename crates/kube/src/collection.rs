@@ -200,6 +200,11 @@ impl Collection {
         self.kind == "Pod" && self.group.is_empty()
     }
 
+    /// Whether it has the verb `deletecollection`. In Kubernetes, all but namespaces do.
+    pub fn can_be_deleted_whole(&self) -> bool {
+        !self.is_one_of("Namespace")
+    }
+
     /// Whether it holds one of these built-in kinds, which are separated by spaces.
     pub(crate) fn is_one_of(&self, kinds: &str) -> bool {
         !self.is_custom && kinds.split(' ').any(|it| it == self.kind)

@@ -172,6 +172,9 @@ fn aggregated_entry(catalog: &Catalog, collection: &Arc<Collection>) -> Value {
 fn verbs(catalog: &Catalog, collection: &Arc<Collection>) -> &'static [&'static str] {
     match catalog.implies(collection) {
         true => &["get", "list", "watch"],
+        false if !collection.can_be_deleted_whole() => &[
+            "create", "delete", "get", "list", "patch", "update", "watch",
+        ],
         false => &[
             "create",
             "delete",

@@ -8,14 +8,13 @@ use crate::catalog::Catalog;
 use crate::status::Status;
 use crate::write::{FieldValidation, MediaType, Write, WriteVerb};
 
-/// The options with which the deletion of a collection chooses its objects.
-const LIST_OPTIONS: [&str; 7] = [
+/// The options with which the deletion of a collection chooses its objects. `resourceVersion` is refused,
+/// since kube-apiserver takes it for a precondition too if there is no body.
+const LIST_OPTIONS: [&str; 5] = [
     "continue",
     "fieldSelector",
     "labelSelector",
     "limit",
-    "resourceVersion",
-    "resourceVersionMatch",
     "timeoutSeconds",
 ];
 
@@ -61,6 +60,9 @@ impl Write {
             // That is what a script sends if the name that it meant to add is empty.
             (WriteVerb::Delete, None) if path.ends_with('/') => {
                 return refuse("the path of a deletecollection may not end in a slash");
+            }
+            (WriteVerb::Delete, None) if !target.collection.can_be_deleted_whole() => {
+                return refuse("namespaces are deleted only one at a time");
             }
             (WriteVerb::Delete, None) if uses_events_api => {
                 return refuse("Events are listed, and so deleted together, only through /api/v1");

@@ -48,9 +48,17 @@ pub(super) fn check_immutable(
     object: &Value,
     old: &Value,
 ) -> Vec<FieldError> {
-    let is_frozen = old["immutable"] == true && collection.is_one_of("ConfigMap Secret");
-    (["immutable", "data", "binaryData"].into_iter())
-        .filter(|it| is_frozen && object[it] != old[it])
-        .map(|it| FieldError::forbidden(it, "field is immutable when `immutable` is set"))
-        .collect()
+    if old["immutable"] != true || !collection.is_one_of("ConfigMap Secret") {
+        return Vec::new();
+    }
+    let why = "field is immutable when `immutable` is set";
+    let changed =
+        (["immutable", "data", "binaryData"].into_iter()).filter(|it| object[it] != old[it]);
+    let mut errors = Vec::from_iter(changed.map(|it| FieldError::forbidden(it, why)));
+    // Nothing has filled in a secret's default type.
+    let [new_type, old_type] = [object, old].map(|it| it["type"].as_str().unwrap_or("Opaque"));
+    if new_type != old_type {
+        errors.push(FieldError::invalid("type", new_type, why));
+    }
+    errors
 }

@@ -39,6 +39,12 @@ pub(super) fn to_json(yaml: &[u8], budget: &mut Budget) -> Result<Vec<u8>, Statu
         block_scalar_eof_without_line_feed: true,
     };
     let text = str::from_utf8(yaml).map_err(unreadable)?;
+    // They end a line in YAML 1.1, but not for the library.
+    if text.contains(['\u{85}', '\u{2028}', '\u{2029}']) {
+        return Err(unreadable(
+            "in YAML, U+0085, U+2028 and U+2029 must be written as escapes",
+        ));
+    }
     let mut converter = Converter {
         parser: Parser::new_from_str_with_options(text, options),
         json: Vec::new(),

@@ -77,6 +77,12 @@ fn what_is_not_supported_is_refused_by_name() {
             405,
             "deletecollection",
         ),
+        (
+            "DELETE /api/v1/nodes?resourceVersion=1",
+            "json",
+            400,
+            "resourceVersion",
+        ),
         ("POST POD/eviction", "json", 404, "/eviction"),
         (
             "PUT /api/v1/namespaces/a/configmaps/b/status",
@@ -385,8 +391,21 @@ fn yaml_can_neither_multiply_a_body_nor_round_a_number() {
         "a: 123456789012345678901234567890",
         "a: 1\n---\nb: 2",
         "a: !!binary YQ==",
+        "a: |\n  one\u{2028}  two\n",
         &deep,
     ] {
         assert_eq!(code(bad), Some(400), "{bad:.64}");
     }
+}
+
+#[test]
+fn declared_namespaces_are_deleted_only_one_at_a_time() {
+    let catalog = Catalog::new("/registry/", "[[collection]]\nplural = 'namespaces'").unwrap();
+    let code = |path| {
+        Write::parse(&catalog, "DELETE", path, "", "", "")
+            .err()
+            .map(|it| it.code)
+    };
+    assert_eq!(code("/api/v1/namespaces"), Some(405));
+    assert_eq!(code("/api/v1/namespaces/shop"), None);
 }

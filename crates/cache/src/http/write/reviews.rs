@@ -154,6 +154,7 @@ fn may(
             }
             rights => rights.map(|it| matches!(it, Rights::Collection)),
         },
+        "deletecollection" if !collection.can_be_deleted_whole() => Err(Status::unknown_path()),
         "create" | "update" | "patch" | "delete" | "deletecollection"
             if !catalog.implies(collection) =>
         {

@@ -6,6 +6,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use futures::FutureExt;
+use tidemark_kube::{Catalog, CollectionsRecord, own_keys};
 use tonic::Status;
 
 use super::*;
@@ -160,6 +161,10 @@ async fn a_kind_that_has_no_objects_yet_ends_no_watch_and_loses_none_of_its_firs
     cluster.ready().await;
     let store = cluster.stores[0].etcd();
     let before = store.put_pod("a", "n1").await;
+    for full in [0, 2].map(|it| &cluster.caches[it]) {
+        let is_filled = async || full.metric("tidemark_cache_refills_total").await > 0.0;
+        until("the copy", is_filled).await;
+    }
     let mut watches = Vec::new();
     for cache in &cluster.caches {
         cache.reached(before).await;
@@ -167,16 +172,20 @@ async fn a_kind_that_has_no_objects_yet_ends_no_watch_and_loses_none_of_its_firs
         watches.push(cache.http().watch(&resume).await);
     }
 
-    // Its feed then reads the first task before it has applied the record.
-    cluster.caches[0].pause();
-    let applied = apply(&cluster, "").await;
-    let task = async |name: &str| {
-        let key = format!("/registry/example.com/tasks/a/{name}");
-        store.put(&key, r#"{"host":"n1"}"#).await
+    // In one revision, so that every feed reads the first task before it has applied the record.
+    let file = std::fs::read_to_string(write_file(&cluster, "tasks", "")).unwrap();
+    let catalog = Catalog::new("/registry/", &file).unwrap();
+    let record = CollectionsRecord::default().changed_to(&catalog, "/registry/");
+    let task = |name| {
+        (
+            format!("/registry/example.com/tasks/a/{name}"),
+            r#"{"host":"n1"}"#.to_string(),
+        )
     };
-    let first = task("first").await;
+    let record = (RECORD.into(), String::from_utf8(record.encode()).unwrap());
+    let listing = (own_keys::listing_key("/registry/"), String::new());
+    let applied = store.put_all([record, listing, task("first")]).await;
     let later = store.put_pod("b", "n1").await;
-    cluster.caches[0].resume();
 
     let on_n1 = format!("{TASKS}?{ON_N1}");
     let mut of_tasks = Vec::new();
@@ -186,9 +195,8 @@ async fn a_kind_that_has_no_objects_yet_ends_no_watch_and_loses_none_of_its_firs
         let resume = format!("{on_n1}&watch=true&resourceVersion={applied}");
         of_tasks.push(cache.http().watch(&resume).await);
     }
-    let second = task("second").await;
+    let second = store.put_all([task("second")]).await;
     for watch in &mut of_tasks {
-        expect_change(watch, "ADDED", "first", first).await;
         expect_change(watch, "ADDED", "second", second).await;
     }
 }
