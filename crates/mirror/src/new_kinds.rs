@@ -23,8 +23,16 @@ pub fn take_on(mirror: &Mirror, history: &mut History<Index>, catalog: &Arc<Cata
         return false;
     };
     // Until it has found an object, the mirror looks for misplaced ones, and those depend on the catalog.
-    let has_found_object =
-        *proof.prefix.borrow() == Prefix::Right && !proof.awaits_object.load(Relaxed);
+    // A cache upstream with the same prefix does that for it.
+    let is_vouched_for = mirror
+        .upstream
+        .members
+        .preferred()
+        .has_same_prefix
+        .load(Relaxed)
+        && !mirror.misses_objects();
+    let has_found_object = *proof.prefix.borrow() == Prefix::Right
+        && (is_vouched_for || !proof.awaits_object.load(Relaxed));
     let keys = Vec::from_iter(
         added
             .iter()
