@@ -17,7 +17,9 @@ libfuzzer_sys::fuzz_target!(|commands: Vec<(u8, &[u8])>| {
         };
         assert_eq!(Command::decode(command.encode()).unwrap(), command);
         let may_be_proposed = match &command {
-            Command::VouchedTxn(_, txn) | Command::PackedTxn(txn) => validate::txn(txn, validate::TxnLimit::DEFAULT).is_ok(),
+            Command::VouchedTxn(_, txn) | Command::PackedTxn(txn) => {
+                validate::txn(txn, validate::TxnLimit::DEFAULT).is_ok()
+            }
             other => matches!(
                 other,
                 Command::Rebase(_) | Command::Trim(_) | Command::BeginTimeline(_)

@@ -21,7 +21,9 @@ libfuzzer_sys::fuzz_target!(|input: &str| {
     }
     for path in [path, "/api/v1/namespaces/a/pods"] {
         match Request::parse(&CATALOG, "GET", path, &query, accept) {
-            Ok(Request::Document(body, _)) => assert!(serde_json::from_slice::<Value>(&body).is_ok()),
+            Ok(Request::Document(body, _)) => {
+                assert!(serde_json::from_slice::<Value>(&body).is_ok())
+            }
             Ok(Request::Read(read)) => {
                 let whole = read.selector.keys();
                 assert!(whole.start.starts_with(read.collection().prefix.as_bytes()));
