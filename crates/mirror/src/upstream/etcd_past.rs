@@ -16,7 +16,7 @@ pub const REVISIONS_PER_READER: i64 = 20_000;
 /// An outage of 30 s at 3,000 writes a second, with time for the clients' backoff. Going back a
 /// minute overloaded kube-apiserver and etcd (journal/past-from-kube-apiserver.md).
 pub const MAX_REVISIONS: i64 = 130_000;
-/// The same for a [gap](super::gap), which takes one pass or few. From 190,000 revisions away, one
+/// The same for a gap, which takes one pass or few. From 190,000 revisions away, one
 /// held up writes for 5 s (journal/kinds-from-peers.md).
 pub const MAX_GAP_DISTANCE: i64 = 150_000;
 /// etcd holds a copy of all the values of a pass.
