@@ -82,6 +82,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [one-replay](one-replay.md) | What a replay really costs kube-apiserver, and making it once for all caches |
 | [a-kind-that-lags](a-kind-that-lags.md) | Why a cache stalled after it left a busy kube-apiserver, and when a late kind makes a cache sick |
 | [read-once](read-once.md) | Taking the copy of etcd from other caches, reading it in shares, and why no lost history is handed over |
+| [replaying-side-by-side](replaying-side-by-side.md) | Why a saturated kube-apiserver replays slowly, opening more watches the slower they are, and giving up a lost past at once |
 | [kinds-from-peers](kinds-from-peers.md) | Taking a kind's objects and past from another cache, and getting the past sooner |
 | [comparisons-in-the-store](comparisons-in-the-store.md) | Starting a large kind with no list |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, phase by phase, beside the limit |

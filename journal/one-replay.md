@@ -2,7 +2,7 @@
 
 **Result.** One cache replays a busy kind's past, with one watch at a time on each kube-apiserver, and the others take it from that cache. In two runs 95,000 to 98,000 events took 4.1 and 7.0 s from three kube-apiservers under 5,000 writes a second.
 Before, no fleet got fresh after 30 s at 3,000 writes a second. The decision stands, and supersedes the eight segments of [the past from kube-apiserver](past-from-kube-apiserver.md).
-[Kinds from peers](kinds-from-peers.md) has replaced its sharing, and shortened the gap's reach.
+[Kinds from peers](kinds-from-peers.md) has replaced its sharing, and [replaying side by side](replaying-side-by-side.md) its pacing and the gap's reach.
 
 ## The problem
 

@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -194,4 +195,40 @@ func TestGatewayResumesAfterALongOutage(t *testing.T) {
 			assert.Equal(t, outage.forgets, events > 2000, "%d events came from etcd", events)
 		})
 	}
+}
+
+// Fetching so many versions would take longer than the lists that it spares. A later watcher still resumes.
+func TestGatewayExpiresAtOnceWhatKubeAPIServerHasForgottenTooMuchOf(t *testing.T) {
+	z, server := startShown(t, "--request-timeout=15m")
+	pods := movingPods{fleet.Population{Seed: uint64(time.Now().UnixNano()), Pods: 300, Nodes: 30}}
+	writer := z.loadedWriter(pods, pods.Seed)
+	server.Crash()
+	first := writer.Ledger.Newest()
+	z.writeMore(writer, 32_000)
+	later := writer.Ledger.Newest()
+	z.writeMore(writer, 100)
+	z.mark("last")
+	expected := eventsUntil(t, z.podClient(z.URL()), later, "last")
+	z.APIServers[0].Crash()
+	z.APIServers[0].Launch().Await()
+	z.awaitOK(z.URL() + inDefault + "pods?resourceVersion=0")
+
+	stop := writer.Churn(t.Context(), 300)
+	defer stop()
+	server.Launch().Await()
+	// A cache judges by the latest writes how busy a kind is.
+	began := writer.Ledger.Newest()
+	require.Eventually(t, func() bool { return writer.Ledger.Newest() > began+200 }, harness.Patience, 20*time.Millisecond)
+	harness.Eventually(t, func() error {
+		_, answer := fetch(t, z.client, "GET", fmt.Sprint(z.cache, "/api/v1/pods?watch=1&timeoutSeconds=5&resourceVersion=", first), "")
+		if !strings.Contains(answer, `"code":410`) {
+			return fmt.Errorf("it answers %.200s", answer)
+		}
+		return nil
+	})
+	assert.Contains(t, server.Log(), "kube-apiserver has forgotten too many changes")
+	_, metrics := fetch(t, z.client, "GET", z.cache+"/metrics", "")
+	fromEtcd, _ := strconv.Atoi(regexp.MustCompile(`\ntidemark_cache_backfilled_events_total (\d+)`).FindStringSubmatch(metrics)[1])
+	assert.Less(t, fromEtcd, 10_000, "etcd named the lost past")
+	requireSameEvents(t, expected, eventsUntil(t, z.podClient(z.cache), later, "last"))
 }

@@ -38,7 +38,7 @@ func main() {
 		layOut(os.Args[2:])
 		return
 	}
-	commands := map[string]func(args []string, figures *table){"informers": informers, "nodes": nodes, "managed": managed, "replay": replay}
+	commands := map[string]func(args []string, figures *table){"informers": informers, "nodes": nodes, "managed": managed}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		log.Fatal("usage: compat/bench informers|nodes|managed|layout [flags]   (-h after each lists its flags), worker HOST:PORT NUMBER, or slow PID")
 	}

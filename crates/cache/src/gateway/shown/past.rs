@@ -12,7 +12,7 @@ use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt};
 use rayon::prelude::*;
 use tidemark_gateway::{
-    Archive, LongPast, Replay, Replayed, Replayer, Unfetched, Version, WatchCache, replay,
+    Archive, LongPast, Replay, Replayed, Replayer, Unfetched, Version, WatchCache,
 };
 use tidemark_history::{Key, KeyRange, Revision, Topic};
 use tidemark_mirror::{Event, Index, MAX_GAP_DISTANCE, MAX_REVISIONS, Mirror, Record};
@@ -35,6 +35,8 @@ const URGENT_EVENTS: i64 = WATCH_CACHE_EVENTS as i64 - 6000;
 const WORTH_A_NOTE: usize = 32;
 /// A kind's share of the store's changes is judged by so many of the latest revisions.
 const SAMPLE_REVISIONS: i64 = 1000;
+/// A smaller sample is filled up with other kinds' changes, so that one write does not make a kind busy.
+const LEAST_SAMPLE_REVISIONS: i64 = 100;
 /// Each event of a gap costs a fetch. With more, the readers would wait longer than their lists take.
 const MAX_GAP_REVISIONS: usize = 16_384;
 /// The same for the events from before kube-apiserver's start. They cost etcd no pass of their own.
@@ -209,11 +211,24 @@ impl Sources {
                 {
                     return past;
                 }
-                let (shown, is_unanswered) = self.show(&events, max_bytes).await;
+                let replay = self.show(&events, max_bytes).await;
+                if let Some(floor) = replay.abandoned_at {
+                    let forgotten = events.partition_point(|it| it.revision.0 <= floor);
+                    let below = events[forgotten.saturating_sub(MAX_FORGOTTEN_EVENTS + 1)].revision;
+                    return Past::Lost {
+                        below,
+                        is_since_note: false,
+                    };
+                }
+                let changes = replay.changes.into_iter().chain(replay.next);
+                let shown = ShownVersions {
+                    raw: changes.map(|it| it.version).collect(),
+                    admitted: Vec::new(),
+                };
                 // Their fetches would keep the readers waiting for minutes, and a list takes seconds.
                 let forgotten = events.len().saturating_sub(shown.raw.len());
                 if forgotten > MAX_FORGOTTEN_EVENTS {
-                    if is_unanswered {
+                    if replay.is_unanswered {
                         return Past::Unanswered;
                     }
                     floor = events[forgotten - 1].revision;
@@ -294,21 +309,23 @@ impl Sources {
         Some((floor, events.cloned().collect()))
     }
 
-    /// As many of the versions that the store's `events` wrote as kube-apiserver still replays, and
-    /// whether that replay [is unanswered](Replay::is_unanswered).
-    async fn show(&self, events: &[Event], max_bytes: usize) -> (ShownVersions, bool) {
-        let (mut shown, mut is_unanswered) = (ShownVersions::default(), false);
-        if let Some((first, last)) = events.first().zip(events.last())
-            && self.is_shown_by_watches
-        {
-            // The last event ends the replay, which spares it the wait for a bookmark.
-            let (after, through) = (first.revision.0 - 1, last.revision.0 - 1);
-            let replay = replay(self.archive.clone(), after, through, max_bytes).await;
-            let changes = replay.changes.into_iter().chain(replay.next);
-            shown.raw.extend(changes.map(|it| it.version));
-            is_unanswered = replay.is_unanswered;
-        }
-        (shown, is_unanswered)
+    /// As many of the store's `events` as kube-apiserver still replays. It is abandoned if too many are forgotten.
+    async fn show(&self, events: &[Event], max_bytes: usize) -> Replay {
+        let ends = events.first().zip(events.last());
+        let Some((first, last)) = ends.filter(|_| self.is_shown_by_watches) else {
+            return Replay::default();
+        };
+        // The last event ends the replay, which spares it the wait for a bookmark.
+        let (after, through) = (first.revision - 1, last.revision - 1);
+        let mut replayer = match events.len() as i64 > CHEAP_REPLAY_EVENTS {
+            true => self.all_apiservers(after, through),
+            false => Replayer::new(vec![self.archive.clone()]),
+        };
+        let one_too_many = events.get(MAX_FORGOTTEN_EVENTS).map(|it| it.revision.0);
+        replayer.is_useless_above =
+            Arc::new(move |floor| one_too_many.is_some_and(|it| it <= floor));
+        replayer.changes_per_revision = events.len() as f64 / (last.revision.0 - after.0) as f64;
+        replayer.replay(after.0, through.0, max_bytes).await
     }
 
     /// Adds the replaced versions that the kind's comparison vouches for. Each would cost a fetch.
@@ -439,7 +456,8 @@ impl Sources {
         let after = view.floor.max(view.revision() - SAMPLE_REVISIONS);
         let sample = view.events(after, view.revision());
         let own = sample.filter(|event| self.keys.contains(&event.record.key));
-        revisions.saturating_mul(own.count() as i64) / (view.revision().0 - after.0).max(1)
+        revisions.saturating_mul(own.count() as i64)
+            / (view.revision().0 - after.0).max(LEAST_SAMPLE_REVISIONS)
     }
 
     /// The store's answer, if it gives one. That is `None` if it has compacted `revision`.
