@@ -26,7 +26,7 @@ A balancer that passes TCP on but routes by server name fails the check too. `--
 ## Under the cluster's name
 
 A balancer can [end TLS for the cluster's name alone](bugs/balancer_ends_tls_only_for_clusters_name.md). kube-apiserver has one setting for client certificates, whatever the name. So each check
-makes a second handshake, as a real connection does, and compares the requests for a certificate: whether there is one, its authorities and its signature schemes. The schemes tell HAProxy from Go even if the authorities are the same.
+makes a second handshake, as a real connection does, and compares the requests for a certificate: whether there is one, its authorities and its signature schemes. The schemes tell HAProxy from Go even if the authorities are the same. The cipher suite and the key exchange are [compared too](bugs/balancer_ends_tls_and_asks_for_nothing.md).
 
 Lawful kube-apiservers differ during a rotation or an upgrade. So after a difference the check goes on, and passes as soon as one request has come under both names. It fails after 40 handshakes.
 A coin picks each further name, since strict turns would fall in step with a balancer that takes two servers in turn. A balancer that ignores names, with d different requests behind it,

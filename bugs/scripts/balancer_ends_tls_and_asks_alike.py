@@ -1,18 +1,23 @@
 """Right: "Behind a balancer that ends [TLS], a cache serves nothing, and /readyz says why" (docs/managed-kubernetes.md).
 
 HAProxy ends TLS for the cluster's name, and passes TCP on for any other. Neither it nor kube-apiserver asks for a client's certificate.
+Both pick the same cipher suite and key exchange, as a balancer that is written in Go would.
 CONTROL=1 has it end TLS for all.
 """
+
+import os
 
 from api_only import *
 
 
 def check(rig):
+    # HAProxy's OpenSSL may not know ML-KEM, so kube-apiserver does without.
+    os.environ["GODEBUG"] = "tlsmlkem=0"
     name_the_cluster(rig)
     start_cluster(rig)
     start_api(rig, APIS[1], "--client-ca-file=", "--requestheader-client-ca-file=", wait=False)
     need(until(lambda: read(rig, APIS[1], "/readyz").status == 200, 120), "the second kube-apiserver does not start")
-    end_tls_for_clusters_name(rig, APIS[1])
+    end_tls_for_clusters_name(rig, APIS[1], "ciphersuites TLS_AES_128_GCM_SHA256")
     return ["the cache serves through a balancer that ends TLS"] * (not refuses_balancer(rig, f"{DEFAULT}/configmaps"))
 
 

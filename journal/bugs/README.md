@@ -477,6 +477,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With only the API, a cache goes on using a balancer that begins to end TLS, if that closes connections for other names](balancer_that_drops_other_names_stays_in_use.md)
 - [With only the API, a cache accepts a balancer that ends TLS only for the cluster's name](balancer_ends_tls_only_for_clusters_name.md)
 - [With only the API, a cache accepts a balancer that ends TLS for one name and asks for certificates as kube-apiserver does](balancer_ends_tls_and_asks_alike.md) (**open**)
+- [With only the API, a cache accepted HAProxy ending TLS for one name, if nobody asked for a certificate](balancer_ends_tls_and_asks_for_nothing.md)
 
 ## Outage or memory
 
@@ -511,6 +512,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A flood of TLS handshakes delayed open watches by seconds](handshakes_delay_watches.md)
 - [An idle cache held dials for 5 s while their neighbours were slow](slow_neighbours_hold_dials.md)
 - [The balancer closed all connections of a cache that was only overloaded](balancer_cuts_overloaded_cache.md)
+- [The balancer closed all connections of a cache whose link was full](balancer_cuts_cache_on_full_link.md)
 - [Two stray clients doubled a sick cache's rest](stray_clients_double_the_rest.md)
 - [An overloaded cache did not know that it was behind with its handshakes](unnumbered_dials_are_never_closed.md)
 - [Behind the balancer, the watchers of a cache that had been unreachable heard nothing more](silent_behind_balancer.md)

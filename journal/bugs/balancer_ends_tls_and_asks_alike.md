@@ -4,12 +4,12 @@ Status: open.
 
 **Found by** reasoning about the fix of [the wider hole](balancer_ends_tls_only_for_clusters_name.md), of which this is the rest.
 
-**How it showed.** kube-apiserver had neither `--client-ca-file` nor `--requestheader-client-ca-file`. HAProxy ended TLS for the cluster's name, and passed any other on. The cache got ready.
+**How it showed.** kube-apiserver had neither `--client-ca-file` nor `--requestheader-client-ca-file`. HAProxy ended TLS for the cluster's name, and passed any other on. Both were set to pick the same cipher suite and key exchange, since [a difference in those is noticed](balancer_ends_tls_and_asks_for_nothing.md). The cache got ready.
 A balancer that names all of kube-apiserver's authorities and the same signature schemes, as one written in Go can, should pass too.
 
-**Cause.** [The check](../where-tls-ends.md#under-the-clusters-name) tells the two ends apart only by their requests for a client's certificate. Refusing a kube-apiserver that makes none would refuse a lawful set-up.
+**Cause.** [The check](../where-tls-ends.md#under-the-clusters-name) tells the two ends apart only by those choices, and by their requests for a client's certificate. Refusing a kube-apiserver that makes none would refuse a lawful set-up.
 
-**A way, tried by hand and not built.** Only the process that gave a session ticket can resume it. We took a TLS 1.3 ticket under the loopback name, and offered it again. 1.34 and 1.37 did the same:
+**Session tickets, tried by hand and rejected.** Only the process that gave a session ticket can resume it. We took a TLS 1.3 ticket under the loopback name, and offered it again. 1.34 and 1.37 did the same:
 
 | Offered to | Under the loopback name | Under the cluster's name |
 | --- | --- | --- |
@@ -17,9 +17,12 @@ A balancer that names all of kube-apiserver's authorities and the same signature
 | Another kube-apiserver | No | No |
 | The script's HAProxy | Resumed | **No** |
 
-So a resumption across names is proof. A refusal needs no timeout either: toss a coin for each name, and refuse after 32 resumptions that all kept their ticket's name. Two things speak against it.
+So a resumption across names proves that all is well. But closing the hole takes a refusal, and **the lack of such a resumption proves nothing.**
 
-- It rests on Go not tying a ticket to its server name, which nothing promises. If a release began to, every cache would refuse a lawful cluster at its upgrade.
-- rustls gives a ticket out only once, and a balancer that takes servers in turn never leads to the same one twice in a row. So it needs a pool of tickets, and by estimate four handshakes for each kube-apiserver in a check, in place of two in all.
+- A server may tie a ticket to its name, and before TLS 1.3 it must (RFC 6066, section 3). Go does not today, and nothing promises that. Other servers have begun to, as a security fix (nginx, CVE-2025-23419).
+- If Go did, every cache would refuse a lawful cluster at a patch release that its provider installs unannounced. That is an outage for all such users, against a rare mistake in the set-up.
+- Refusing only for the releases that we have tried would be safe, but would leave the hole open for every later one.
+
+The present check has no such risk, since it compares only what one process decides with one setting.
 
 **Test.** `bugs/scripts/balancer_ends_tls_and_asks_alike.py`, which is expected to fail.

@@ -27,6 +27,7 @@ use tidemark_net::{Io, Security, is_loopback_url};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tokio_util::sync::CancellationToken;
 
 use super::Reach;
@@ -635,7 +636,7 @@ impl Server {
         &self,
         credentials: &Credentials,
         config: ClientConfig,
-    ) -> anyhow::Result<impl Io + use<>> {
+    ) -> anyhow::Result<TlsStream<impl Io + use<>>> {
         let host = self.authority.host().trim_matches(['[', ']']);
         let name = credentials.contents.kubeconfig.server_name.as_deref();
         let name = ServerName::try_from(name.unwrap_or(host).to_owned())?;

@@ -3,8 +3,8 @@
 //! A cache with only the Kubernetes API relies on each connection staying with one process. A balancer that
 //! ends TLS can give each request to another. Every kube-apiserver makes a certificate for its own loopback
 //! client, and shows it to whoever asks for that server name. Such a balancer shows its own instead.
-//! One that ends TLS only for the cluster's name passes that handshake on. But kube-apiserver asks for a client's
-//! certificate in the same way under every name, so the two names are also compared by that.
+//! One that ends TLS only for the cluster's name passes that handshake on. But kube-apiserver picks the same
+//! ciphers, and asks for a client's certificate in the same way, under every name. So the two names are also compared by that.
 
 use std::fmt;
 use std::sync::Arc;
@@ -18,7 +18,10 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
-use rustls::{CertificateError, DigitallySignedStruct, Error, SignatureScheme};
+use rustls::{
+    CertificateError, CipherSuite, ClientConnection, DigitallySignedStruct, Error, NamedGroup,
+    SignatureScheme,
+};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -99,7 +102,7 @@ impl Server {
         }
         if let Finding::Elsewhere { .. } = *end.finding.lock() {
             bail!(
-                "TLS does not end at kube-apiserver: {} does not show its certificate for {LOOPBACK_NAME}, or asks for other client certificates under the cluster's name. With no --upstream, a balancer must pass TCP on. {BY_NAME}",
+                "TLS does not end at kube-apiserver: {} does not show its certificate for {LOOPBACK_NAME}, or picks other ciphers or asks for other client certificates under the cluster's name. With no --upstream, a balancer must pass TCP on. {BY_NAME}",
                 self.url
             );
         }
@@ -162,7 +165,7 @@ impl Server {
         if name == Name::Cluster {
             let mut stream = self.unchecked_handshake(&credentials, config).await?;
             _ = stream.shutdown().await;
-            return Ok(Greeting::Asks(recorder.0.lock().take()));
+            return Ok(recorder.greeting(stream.get_ref().1));
         }
         let algorithms = config.crypto_provider().signature_verification_algorithms;
         let verifier = LoopbackSubject(algorithms.supported_schemes());
@@ -174,7 +177,7 @@ impl Server {
         match connector.connect(LOOPBACK_NAME.try_into()?, socket).await {
             Ok(mut stream) => {
                 _ = stream.shutdown().await;
-                Ok(Greeting::Asks(recorder.0.lock().take()))
+                Ok(recorder.greeting(stream.get_ref().1))
             }
             Err(why) => match why.get_ref().and_then(|it| it.downcast_ref()) {
                 Some(Error::InvalidCertificate(_) | Error::AlertReceived(_)) => {
@@ -196,16 +199,25 @@ enum Name {
 /// What one handshake has shown.
 enum Greeting {
     NotApiServer,
-    Asks(Option<CertificateRequest>),
+    Chose(Choices),
+}
+
+/// What a server decides in a handshake, and kube-apiserver in the same way under every name.
+#[derive(Default, PartialEq)]
+struct Choices {
+    request: Option<CertificateRequest>,
+    /// `None` before TLS 1.3, where the suite depends on the server's certificate.
+    suite: Option<CipherSuite>,
+    key_exchange: Option<NamedGroup>,
 }
 
 /// The authorities and signature schemes that a server takes from a client.
 type CertificateRequest = (Subjects, Vec<SignatureScheme>);
 
-/// Whether kube-apiserver answers to its loopback name, and the same request comes under both names.
+/// Whether kube-apiserver answers to its loopback name, and the same choices are made under both names.
 ///
-/// The processes at one address differ during a rotation or an upgrade. So if the first two requests do, a coin
-/// picks each further name. A balancer that ignores names can then keep two requests apart only by guessing every toss.
+/// The processes at one address differ during a rotation or an upgrade. So if the first two handshakes do, a coin
+/// picks each further name. A balancer that ignores names can then keep two servers apart only by guessing every toss.
 async fn are_alike<F>(mut greet: impl FnMut(Name) -> F) -> anyhow::Result<bool>
 where
     F: Future<Output = anyhow::Result<Greeting>>,
@@ -215,13 +227,13 @@ where
     for turn in 0..HANDSHAKES_TO_DIFFER {
         let tossed = || names[usize::from(rand::random::<bool>())];
         let name = names.get(turn).copied().unwrap_or_else(tossed);
-        let Greeting::Asks(request) = greet(name).await? else {
+        let Greeting::Chose(choices) = greet(name).await? else {
             return Ok(false);
         };
-        if (seen.iter()).any(|(other, earlier)| *other != name && *earlier == request) {
+        if (seen.iter()).any(|(other, earlier)| *other != name && *earlier == choices) {
             return Ok(true);
         }
-        seen.push((name, request));
+        seen.push((name, choices));
     }
     Ok(false)
 }
@@ -229,6 +241,17 @@ where
 /// Shows no certificate, and keeps the request for one.
 #[derive(Debug, Default)]
 struct RequestRecorder(Mutex<Option<CertificateRequest>>);
+
+impl RequestRecorder {
+    fn greeting(&self, connection: &ClientConnection) -> Greeting {
+        let suite = connection.negotiated_cipher_suite();
+        Greeting::Chose(Choices {
+            request: self.0.lock().take(),
+            suite: suite.and_then(|it| it.tls13()).map(|it| it.common.suite),
+            key_exchange: (connection.negotiated_key_exchange_group()).map(|it| it.name()),
+        })
+    }
+}
 
 impl ResolvesClientCert for RequestRecorder {
     fn resolve(&self, named: &[&[u8]], schemes: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
@@ -308,7 +331,10 @@ fn an_address_at_which_only_some_connections_end_at_kube_apiserver_stays_refused
 async fn servers_that_differ_pass_unless_the_name_picks_among_them() {
     let asks = |authority: usize| {
         let request = (authority > 0).then(|| ([vec![authority as u8]].into(), vec![]));
-        std::future::ready(Ok(Greeting::Asks(request)))
+        std::future::ready(Ok(Greeting::Chose(Choices {
+            request,
+            ..Choices::default()
+        })))
     };
     for servers in 1..=4 {
         let mut in_turn = (0..servers).cycle();
