@@ -13,7 +13,7 @@ The period was 32 µs for each watcher, tripled while many joined, and 400 ms wh
 ## The budget
 
 A crowd may use an eighth of the free cores, times the part of all cores that is free, at 25 µs a write. It gets a thirty-second of a core at least, and a quarter of its budget in a storm.
-A core is free if the kernel counts it idle, the process may run on it, and its quota has room. The old period of a calm cache is the shortest, and 1 s the longest.
+A core is free if the kernel counts it idle, the process may run on it, and its quota has room. The old period of a calm cache is the shortest, and 1 s the longest. That has since become 0.5 s outside a relist, since [a second made nodes count as stale](lost-machines.md#why-nodes-at-the-other-machines-went-stale).
 
 | Option, judged by reasoning | Why not |
 | --- | --- |

@@ -55,6 +55,26 @@ That rule has run in tests with a thin link, and not yet at that size.
 
 The balancer's 2.5 s are now most of that time. The second watch and the rule for silent servers were not timed apart.
 
+## Why nodes at the other machines went stale
+
+Every node watches the endpoint slices, so one of their events that is over a second late makes all nodes stale. We found three ways to that, in seven runs of 200 to 500 nodes on a machine whose load was 60 to 135.
+
+| Cause | How we knew | Change |
+| --- | --- | --- |
+| Both kube-apiservers that are left watch the kind at the lost member, which happens to one kind in nine. Each version was then fetched only once it was 1.25 s overdue | In one run all nodes were stale until 13.0 s, when a second watch showed its first event | While both watches are stalled, a version is fetched at the next tick |
+| A fetch hung for its whole 5 s | The same run's longest waits were 6.2 to 6.5 s at both caches. Either all its repeats met the lost member, or one slow fetch had put them off | Two rounds of repeats, timed by the quicker of the last two fetches |
+| A busy machine gave crowds a period of 1 s | By reasoning only: at 5,000 nodes on one machine, the returning clients take the idle cores | The period is at most 0.5 s, unless a fleet relists |
+
+| Single runs, from the fault | Nodes fresh: median; p99, s |
+| --- | --- |
+| Before, 500, 300, 200 and 200 nodes | 5.0; 16.0. Then 0; 4.2. Then 0; 3.4. Then 13.0; 13.0 |
+| After, 200 nodes, three seeds | 2.3; 2.3. Then 0; 3.4. Then 4.2; 5.0 |
+
+Which watches meet the lost member is chance, so these runs do not show that the first two changes work. Only unit tests do, for the first.
+At full size, on e7c83dfe, those who were hit were told at 2.6 s and fresh at 5.0 s, at p99. That run was not valid, since etcd's writes stalled from 13 s on.
+
+The last nodes took 14 to 29 s. About one informer in 200 relists, because Go closes a connection by force if a write meets the reset. Its list then waits for the kind's move, whose first request hangs for 10 s one time in three.
+
 ## What is left
 
 - Custom kinds, and services whose form depends on a flag, get no second watch, since equal defaults do not prove equal forms there. Nor does a cache that knows only a balancer's address, or any kind in its first 8 s. They wait for the move.

@@ -1,6 +1,6 @@
 # Closing the connections of a dead or frozen cache
 
-**Result, which stands.** `deploy/haproxy.lua` keeps one connection to each cache and asks `/livez` on it four times a second. It closes a cache's sessions once another cache has answered eight times meanwhile. Clients hear of a lost machine after 2.5 s, where 0.7.0 took 31 s, and never told them of a frozen one.
+**Result, which stands.** `deploy/haproxy.lua` keeps one connection to each cache and asks `/livez` on it four times a second. It closes a cache's sessions once another cache has answered eight times meanwhile. Clients hear of a lost machine after 2.5 s, where 0.7.0 took 31 s, and never told them of a frozen one. It has since come to keep [three connections](pacing-dials.md#the-design), which take turns.
 
 ## The problem
 

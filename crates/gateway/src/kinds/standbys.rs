@@ -31,11 +31,14 @@ const LOOK_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a standby's watch has to show something before the next standby gets one too.
 const HEAD_START: Duration = Duration::from_millis(250);
 const WATCH_SECONDS: u64 = 3600;
-/// A fetch is sent again if it has taken this long, and so many times as long as the last one did.
+/// A fetch is sent again if it has taken this long, and so many times as long as the quicker of the last two.
+/// One alone may have waited for an election in etcd.
 const LEAST_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const HEDGE_FACTOR: u32 = 4;
 /// kube-apiserver deals its reads out to etcd's members in turn, so one in three meets a lost one.
 const FETCHES_AT_EACH: usize = 2;
+/// Other caches fetch the same version at the same moment, so all of one round can meet it.
+const FETCH_ROUNDS: usize = 2;
 
 /// The processes that have the same defaults as a kind's history, and keep the kind in our store. They
 /// are found ahead of need, since a process that has lost its member of etcd is slow to show that.
@@ -45,8 +48,8 @@ pub struct Standbys {
     past: LongPast,
     defaults: String,
     found: Mutex<Vec<Pinned>>,
-    /// The turn of the archive that answered the latest fetch, and how long that took.
-    latest_fetch: Mutex<(usize, Duration)>,
+    /// The turn of the archive that answered the latest fetch, and how long that and the one before took.
+    latest_fetch: Mutex<(usize, [Duration; 2])>,
     /// For the followed process and then the others. Each further reference is a fetch under way there.
     spread_fetches: Mutex<Vec<Arc<()>>>,
 }
@@ -179,8 +182,8 @@ impl Archive for Standbys {
         let own = &*self.past.archive;
         let others = self.others().into_iter().map(|it| self.archive_at(it));
         let archives = Vec::from_iter([own.clone()].into_iter().chain(others));
-        let (first, took) = *self.latest_fetch.lock();
-        let delay = LEAST_HEDGE_DELAY.max(took * HEDGE_FACTOR);
+        let (first, [took, took_before]) = *self.latest_fetch.lock();
+        let delay = LEAST_HEDGE_DELAY.max(took.min(took_before) * HEDGE_FACTOR);
         let attempt = async |nth: usize| {
             if nth > 0 {
                 sleep(delay * nth as u32).await;
@@ -191,7 +194,7 @@ impl Archive for Standbys {
             );
             match archives[turn].fetch(namespace, name, revision).await {
                 Ok(version) => {
-                    *self.latest_fetch.lock() = (turn, began.elapsed());
+                    *self.latest_fetch.lock() = (turn, [began.elapsed(), took]);
                     Ok(Ok(version))
                 }
                 // Only the followed process can say that a version is not to be had.
@@ -199,7 +202,8 @@ impl Archive for Standbys {
                 Err(_) => Err(Unfetched::Failed),
             }
         };
-        let attempts = (0..archives.len() * FETCHES_AT_EACH).map(|nth| attempt(nth).boxed());
+        let attempts =
+            (0..archives.len() * FETCHES_AT_EACH * FETCH_ROUNDS).map(|nth| attempt(nth).boxed());
         select_ok(Vec::from_iter(attempts)).await?.0
     }
 

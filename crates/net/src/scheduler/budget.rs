@@ -19,8 +19,10 @@ const IDLE_SHARE: f64 = 1.0 / 8.0;
 const LEAST_CORES: f64 = 1.0 / 32.0;
 /// The budget is this much smaller in a storm, whose limit may be the balancer's cores and not ours.
 const STORM_DIVISOR: f64 = 4.0;
-/// No budget makes a period longer.
-const LONGEST_PERIOD: Duration = Duration::from_secs(1);
+/// No budget makes a period longer. An event can wait for one and a half, and should arrive within a second.
+const LONGEST_PERIOD: Duration = Duration::from_millis(500);
+/// The same while many wait for their first copy, whose need is greater.
+const LONGEST_PERIOD_BESIDE_QUEUE: Duration = Duration::from_secs(1);
 /// It is a storm if so many connections join crowds within the time, and for as long again.
 const STORM_JOINS: (u32, Duration) = (32, Duration::from_millis(250));
 
@@ -101,7 +103,11 @@ impl Budget {
             cores /= STORM_DIVISOR;
         }
         let affordable = (WRITE_COST * crowd.watchers).div_f64(cores.max(LEAST_CORES));
-        affordable.min(LONGEST_PERIOD).max(crowd.shortest_period())
+        let longest = match has_queue {
+            true => LONGEST_PERIOD_BESIDE_QUEUE,
+            false => LONGEST_PERIOD,
+        };
+        affordable.min(longest).max(crowd.shortest_period())
     }
 }
 
@@ -126,8 +132,11 @@ mod tests {
         };
         assert_eq!(Crowd::of(31), None);
         assert_eq!(periods(8.0), [1, 32, 204]);
-        assert_eq!(periods(4.0), [3, 102, 819]);
-        assert_eq!(periods(0.0), [25, 819, 1000]);
+        assert_eq!(periods(4.0), [3, 102, 500]);
+        assert_eq!(periods(0.0), [25, 500, 500]);
+        let full = Budget::default();
+        full.set_free_cores(0.0, 8.0);
+        assert_eq!(millis(&full, 8192, true, 0), 1000);
     }
 
     #[test]

@@ -718,6 +718,7 @@ impl Follower {
         if is_hopeless || self.held_ticks > Some(BUSY_TICKS) {
             return Err(Ending::Broken);
         }
+        self.matcher.are_watches_stalled = self.second_watch.are_both_stalled();
         self.matcher.tick()?;
         let head = self.matcher.draft().revision();
         self.second_watch.tick(head, self.matcher.last_pending());

@@ -106,6 +106,8 @@ pub struct Matcher {
     searched: (usize, usize),
     /// The revision of `stored` at each of the last few ticks.
     named_at_ticks: VecDeque<Revision>,
+    /// No watch is expected to bring anything, so a version is overdue at the next tick.
+    pub are_watches_stalled: bool,
     /// For how long the oldest of `pending` and the newest of `past` have been waiting.
     stalled_ticks: usize,
     past_stalled_ticks: usize,
@@ -150,6 +152,7 @@ impl Matcher {
             asked: HashSet::new(),
             searched: (0, 0),
             named_at_ticks: VecDeque::new(),
+            are_watches_stalled: false,
             stalled_ticks: 0,
             past_stalled_ticks: 0,
             refused_ticks: 0,
@@ -591,7 +594,10 @@ impl Matcher {
     }
 
     fn want_of(&self, event: &Event, is_for_past: bool) -> Option<Want> {
-        let overdue = (self.named_at_ticks.len() > OVERDUE_TICKS).then(|| self.named_at_ticks[0]);
+        let overdue = match self.are_watches_stalled {
+            true => self.named_at_ticks.back().copied(),
+            false => (self.named_at_ticks.len() > OVERDUE_TICKS).then(|| self.named_at_ticks[0]),
+        };
         let overdue = overdue.map(|it| self.last_watched.map_or(it, |(last, _)| it.min(last)));
         let coming_after = (self.watched_after.filter(|_| !is_for_past))
             .map(|after| overdue.map_or(after, |it| it.max(after)));

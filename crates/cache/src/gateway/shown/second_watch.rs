@@ -109,6 +109,11 @@ impl Contest {
         Step::Close
     }
 
+    fn are_both_stalled(&self) -> bool {
+        let is_mute = |it: &Second| it.progress.shown == Revision(0) && it.progress.is_silent();
+        self.first.is_silent() && self.second.as_ref().is_some_and(is_mute)
+    }
+
     fn open_if(&mut self, is_wanted: bool) -> Step {
         if !is_wanted {
             return Step::Stay;
@@ -157,6 +162,11 @@ impl SecondWatch {
             Step::Open => self.versions = Some(standbys.watch(head.0)),
             Step::Close => self.versions = None,
         }
+    }
+
+    /// Whether the standbys show nothing either, as when all of them watch a lost member of etcd.
+    pub fn are_both_stalled(&self) -> bool {
+        self.contest.are_both_stalled()
     }
 
     /// Notes an event of the first watch.
@@ -244,6 +254,22 @@ mod tests {
     fn a_second_watch_that_falls_silent_too_is_replaced() {
         let steps = play(24, silent_from_10_to_50, |now| now.min(20));
         assert_eq!(steps, [(12, Step::Open), (23, Step::Open)]);
+    }
+
+    #[test]
+    fn both_are_stalled_only_while_the_first_is_silent_and_the_second_has_shown_nothing() {
+        let after_ticks = |ticks| {
+            let mut contest = Contest::default();
+            (1..=ticks).for_each(|now| _ = contest.tick(Revision(0), Some(Revision(now))));
+            contest
+        };
+        assert!(!after_ticks(5).are_both_stalled() && after_ticks(6).are_both_stalled());
+        let mut contest = after_ticks(6);
+        contest.first.silent_ticks = 0;
+        assert!(!contest.are_both_stalled());
+        let mut contest = after_ticks(6);
+        contest.second.as_mut().unwrap().progress.shown = Revision(1);
+        assert!(!contest.are_both_stalled());
     }
 
     #[test]

@@ -261,6 +261,19 @@ fn a_version_that_the_watch_is_late_with_is_fetched() {
 }
 
 #[test]
+fn while_all_watches_are_stalled_a_version_is_fetched_at_the_next_tick() {
+    let mut cluster = Cluster::new();
+    let mut matcher = cluster.follow_with_state();
+    matcher.are_watches_stalled = true;
+    cluster.put("x");
+    assert_eq!(cluster.fetch_all(&mut matcher), [""; 0]);
+    matcher.tick().unwrap();
+    assert_eq!(cluster.fetch_all(&mut matcher), ["x@11"]);
+    assert_eq!(cluster.step(&mut matcher), Ok(11));
+    cluster.check(&matcher);
+}
+
+#[test]
 fn a_watch_that_is_behind_but_moving_is_waited_for_except_for_what_it_skipped() {
     let mut cluster = Cluster::new();
     let mut matcher = cluster.follow_with_state();
