@@ -23,7 +23,12 @@ local TIMEOUT_SECONDS = 12
 local REDIAL_TIMEOUT_SECONDS = 1
 -- An answer that takes this much longer than the quickest has met a full link, with dials that the cache has yet to see.
 local FULL_LINK_MS = 100
-local FULL_LINK_DIVISOR = 8
+local FULL_LINK_DIVISOR = 2
+-- This often, a cache loses part of its queue if that is so much longer than it would be among all caches.
+local SPREAD_PERIOD_MS = 1000
+local UNEVEN_FACTOR, UNEVEN_SECONDS = 1.5, 0.5
+-- As in haproxy.cfg.
+local FULL_WEIGHT = 256
 
 local caches = {}
 
@@ -182,9 +187,91 @@ local function watch_silences()
     end
 end
 
+-- How many dials wait for a cache, how many it has been given so far, and the part of its weight that it has.
+local function measure(cache)
+    local load = { queued = 0, given = 0, weight = 0 }
+    for server in pairs(cache.limits) do
+        local stats = server:get_stats()
+        load.queued, load.given = load.queued + stats.qcur, load.given + stats.stot
+        if stats.status:find("^UP") then
+            load.weight = math.max(load.weight, server:get_weight() / FULL_WEIGHT)
+        end
+    end
+    return load
+end
+
+-- HAProxy picks a cache for a waiting dial again only if its own stops taking any. With a lower weight for
+-- that moment, about `part` of them come back.
+local function keep_part_of_queue(cache, part)
+    for server in pairs(cache.limits) do
+        local stats, weight = server:get_stats(), server:get_weight()
+        if stats.qcur > 0 and stats.status:find("^UP") then
+            local lower = math.max(1, math.floor(weight * part))
+            server:set_weight(tostring(lower))
+            server:set_drain()
+            server:set_ready()
+            cache.lowered[server] = { from = weight, to = lower }
+        end
+    end
+end
+
+-- The agent check has usually done this already.
+local function restore_weights(cache)
+    for server, weight in pairs(cache.lowered) do
+        if server:get_weight() == weight.to then
+            server:set_weight(tostring(weight.from))
+        end
+    end
+    cache.lowered = {}
+end
+
+-- `before` and `loads` are two measurements of all caches, one period apart.
+local function even_out(before, loads)
+    local best_rate, all_queued, all_rates = 0, 0, 0
+    for cache, load in pairs(loads) do
+        load.rate = math.max(1, load.given - before[cache].given) * 1000 / SPREAD_PERIOD_MS
+        best_rate, all_queued = math.max(best_rate, load.rate), all_queued + load.queued
+    end
+    for _, load in pairs(loads) do
+        -- One with no queue has not shown what it can do.
+        all_rates = all_rates + (load.queued > 0 and load.rate or best_rate * load.weight)
+    end
+    local fair_seconds = all_queued / math.max(1, all_rates)
+    for cache, load in pairs(loads) do
+        local seconds = load.queued / load.rate
+        if seconds > fair_seconds * UNEVEN_FACTOR + UNEVEN_SECONDS then
+            keep_part_of_queue(cache, fair_seconds / seconds)
+        end
+    end
+end
+
+-- Dials would otherwise wait for a slow cache until they time out, while the others have nothing to do.
+local function spread_queues()
+    local before
+    while not is_finished() do
+        core.msleep(PERIOD_MS)
+        local has_queue = false
+        for _, cache in pairs(caches) do
+            restore_weights(cache)
+            has_queue = has_queue or cache.has_queue
+        end
+        if has_queue and before then
+            core.msleep(SPREAD_PERIOD_MS - PERIOD_MS)
+        end
+        local loads = has_queue and {} or nil
+        for _, cache in pairs(loads and caches or {}) do
+            loads[cache] = measure(cache)
+        end
+        if before and loads then
+            even_out(before, loads)
+        end
+        before = loads
+    end
+end
+
 core.register_init(function()
     for name, server in pairs(core.backends.listening.servers) do
-        local cache = { server = server, limits = {}, listening_since = 0, last_turn = 0, usual_more = 0 }
+        local cache = { server = server, limits = {}, lowered = {}, listening_since = 0, last_turn = 0, usual_more = 0 }
         for _, server_name in ipairs({ name, "starting-" .. name }) do
             local carrier = core.backends.caches.servers[server_name]
             cache.limits[carrier] = carrier:get_maxconn()
@@ -195,4 +282,5 @@ core.register_init(function()
         end
     end
     core.register_task(watch_silences)
+    core.register_task(spread_queues)
 end)
