@@ -114,6 +114,7 @@ async fn answers(calls: &[Call<'_>], frame_bytes: usize) -> Vec<Answer> {
         history_age: Duration::from_secs(600),
         history_bytes: Some(1 << 20),
         quota_bytes: 1 << 20,
+        txn: Default::default(),
     };
     let (routes, run) = assemble(
         Config::new("a", members, 1),

@@ -6,8 +6,14 @@ mod drain;
 #[derive(clap::Subcommand)]
 pub enum Balancer {
     /// Print HAProxy's configuration
+    #[command(after_help = "\
+Examples:
+  tidemark balancer config --listen 10.0.0.10:7420 --caches 10.0.0.4:7420,10.0.0.5:7420
+  tidemark balancer config --listen 10.0.0.10:6443 --caches 10.0.0.1:7443,10.0.0.2:7443 \\
+      --apiservers 10.0.0.1:6443,10.0.0.2:6443 --percent 10")]
     Config(config::Options),
     /// After a reload of HAProxy, close its earlier connections node by node, so that they follow the new configuration
+    #[command(after_help = "Example:\n  tidemark balancer drain --listen 10.0.0.10:6443")]
     Drain(drain::Options),
 }
 
