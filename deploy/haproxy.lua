@@ -230,7 +230,8 @@ local function even_out(before, loads)
     local best_rate, all_queued, all_rates = 0, 0, 0
     for cache, load in pairs(loads) do
         load.rate = math.max(1, load.given - before[cache].given) * 1000 / SPREAD_PERIOD_MS
-        best_rate, all_queued = math.max(best_rate, load.rate), all_queued + load.queued
+        load.best_rate = math.max(load.rate, before[cache].best_rate or 0)
+        best_rate, all_queued = math.max(best_rate, load.best_rate), all_queued + load.queued
     end
     for _, load in pairs(loads) do
         -- One with no queue has not shown what it can do.
@@ -240,7 +241,11 @@ local function even_out(before, loads)
     for cache, load in pairs(loads) do
         local seconds = load.queued / load.rate
         if seconds > fair_seconds * UNEVEN_FACTOR + UNEVEN_SECONDS then
-            keep_part_of_queue(cache, fair_seconds / seconds)
+            -- The same weight would bring the same dials back.
+            cache.kept_part = cache.kept_part * fair_seconds / seconds
+            keep_part_of_queue(cache, cache.kept_part)
+        else
+            cache.kept_part = 1
         end
     end
 end
@@ -254,6 +259,7 @@ local function spread_queues()
         for _, cache in pairs(caches) do
             restore_weights(cache)
             has_queue = has_queue or cache.has_queue
+            cache.kept_part = cache.has_queue and cache.kept_part or 1
         end
         if has_queue and before then
             core.msleep(SPREAD_PERIOD_MS - PERIOD_MS)
@@ -271,7 +277,7 @@ end
 
 core.register_init(function()
     for name, server in pairs(core.backends.listening.servers) do
-        local cache = { server = server, limits = {}, lowered = {}, listening_since = 0, last_turn = 0, usual_more = 0 }
+        local cache = { server = server, limits = {}, lowered = {}, kept_part = 1, listening_since = 0, last_turn = 0, usual_more = 0 }
         for _, server_name in ipairs({ name, "starting-" .. name }) do
             local carrier = core.backends.caches.servers[server_name]
             cache.limits[carrier] = carrier:get_maxconn()
