@@ -95,6 +95,8 @@ struct Watch {
     position: i64,
     opened_at: Instant,
     moved_at: Instant,
+    /// When it was opened, or last got a rival.
+    challenged_at: Instant,
 }
 
 impl Watch {
@@ -260,10 +262,11 @@ impl<'a> Schedule<'a> {
                 self.servers[server].speed = speeds.iter().sum::<f64>() / speeds.len() as f64;
             }
         }
-        while let Some(floor) = self.unreadable_through() {
+        while let Some((leg, kept_after)) = self.first_unreadable() {
+            let floor = kept_after.map_or(leg.through, |it| it.min(leg.through));
             self.coverage.raise_floor(floor);
             if !self.is_unanswered && (self.replayer.is_useless_above)(floor) {
-                self.abandoned_at = Some(floor.min(self.through));
+                self.abandoned_at = Some(kept_after.unwrap_or(floor).min(self.through));
                 self.coverage.raise_floor(self.through + 1);
             }
         }
@@ -342,8 +345,9 @@ impl<'a> Schedule<'a> {
         self.servers[server].oldest <= after && self.servers[server].fruitless < most_failures
     }
 
-    /// The end of the first revisions that no watch is reading, and that no server can be asked for.
-    fn unreadable_through(&mut self) -> Option<i64> {
+    /// The first leg that no watch is reading and that no server can be asked for, and the first later
+    /// revision at which one can.
+    fn first_unreadable(&mut self) -> Option<(Stretch, Option<i64>)> {
         let is_lost = |(leg, readers): &(Stretch, Vec<Watch>)| {
             readers.is_empty() && !(0..self.servers.len()).any(|it| self.may_have(it, leg.after))
         };
@@ -352,7 +356,7 @@ impl<'a> Schedule<'a> {
         self.is_unanswered = followed.oldest <= leg.after && !followed.has_said_all;
         let answering = (self.servers.iter()).filter(|it| it.fruitless < MAX_FRUITLESS_WATCHES);
         let later = answering.map(|it| it.oldest).filter(|it| *it > leg.after);
-        Some(later.min().map_or(leg.through, |it| it.min(leg.through)))
+        Some((leg, later.min()))
     }
 
     fn likely_changes(&self, stretch: Stretch) -> f64 {
@@ -385,7 +389,9 @@ impl<'a> Schedule<'a> {
             .round() as usize;
         if count > 1 {
             self.cut(leg, Some(speed), count, now);
-        } else if readers.iter().all(|it| now - it.opened_at >= RIVAL_DELAY)
+        } else if readers
+            .iter()
+            .all(|it| now - it.challenged_at >= RIVAL_DELAY)
             && let Some(server) = self.quickest(leg.after, &busy, now)
         {
             let is_quicker =
@@ -394,6 +400,9 @@ impl<'a> Schedule<'a> {
             let has_paused = readers.iter().all(|it| now - it.moved_at >= RIVAL_DELAY);
             let is_late = has_paused || seconds > RIVAL_DELAY.as_secs_f64();
             if is_quicker || is_late && self.open_at(server) == 0 {
+                let is_reader = |id| readers.iter().any(|it| it.order.id == id);
+                let challenged = self.watches.iter_mut().filter(|it| is_reader(it.order.id));
+                challenged.for_each(|it| it.challenged_at = now);
                 self.open(server, leg, now);
             }
         }
@@ -472,6 +481,7 @@ impl<'a> Schedule<'a> {
             position: part.after,
             opened_at: now,
             moved_at: now,
+            challenged_at: now,
         });
     }
 }

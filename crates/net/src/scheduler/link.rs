@@ -12,6 +12,12 @@ use std::time::Duration;
 /// In bytes a second, as are all rates here. It doubles within 0.1 s if the link allows.
 const FIRST_RATE: f64 = 250e6;
 const LOWEST_RATE: f64 = 4e6;
+/// A queue that forms while the rate is within this factor of its floor, and goes again, is not ours.
+const NEAR_FLOOR: f64 = 1.25;
+/// The floor doubles after so many of those in a row. It halves in each period, and soon under a lasting queue.
+const FOREIGN_QUEUES: u32 = 2;
+const FLOOR_HALVING_PERIOD: Duration = Duration::from_secs(4);
+const CUTS_PER_FLOOR_HALVING: u32 = 20;
 /// The rate is reconsidered this often.
 const STEP: Duration = Duration::from_millis(10);
 /// How much longer than its shortest round trip an acknowledgement may take.
@@ -48,6 +54,11 @@ pub struct Link {
     /// Below [`SPARSE_RATE`], how many samples in a row each address has had on time.
     timely: BTreeMap<IpAddr, u32>,
     rate: f64,
+    /// No cut goes below this. A host that loses its processors at random is late at any rate, and would
+    /// otherwise stay at [`LOWEST_RATE`]. See journal/bugs/stolen_host_paces_link_to_nothing.md.
+    floor: f64,
+    /// How many queues in a row have formed near the floor, and gone again.
+    foreign_queues: u32,
     tolerance: Duration,
     /// How many samples in a row were acknowledged within [`TOLERANCE`].
     prompt_samples: u32,
@@ -72,6 +83,7 @@ pub struct Link {
 #[derive(Default)]
 struct Queueing {
     cuts: u32,
+    began_near_floor: bool,
     elapsed: Duration,
     sent_bytes: f64,
 }
@@ -100,6 +112,8 @@ impl Default for Link {
             exempt: BTreeMap::new(),
             timely: BTreeMap::new(),
             rate: FIRST_RATE,
+            floor: LOWEST_RATE,
+            foreign_queues: 0,
             tolerance: TOLERANCE,
             prompt_samples: 0,
             peak: 0.0,
@@ -186,6 +200,8 @@ impl Link {
         let used = step.sent_bytes.max(0.0) / step.elapsed.as_secs_f64();
         let halvings = step.elapsed.div_duration_f64(STALL_HALVING_PERIOD);
         self.stall = self.stall.mul_f64((-halvings).exp2());
+        let halvings = step.elapsed.div_duration_f64(FLOOR_HALVING_PERIOD);
+        self.floor = LOWEST_RATE.max(self.floor * (-halvings).exp2());
         self.peak = (0.9 * self.peak).max(used);
         self.usual += 0.25 * (used - self.usual);
         if let Some(queueing) = &mut self.queueing {
@@ -202,6 +218,7 @@ impl Link {
             self.cut();
         } else if let Some(ended) = self.queueing.take() {
             self.learn_from(&ended);
+            self.reconsider_floor(&ended, step.has_held_back);
         } else if step.has_held_back && self.rate < RECOVERED * self.proven {
             self.rate = (RECOVERY * self.rate).min(RECOVERED * self.proven);
         } else {
@@ -225,6 +242,19 @@ impl Link {
         self.capacity = self.capacity.max(carried);
     }
 
+    fn reconsider_floor(&mut self, ended: &Queueing, has_held_back: bool) {
+        let is_foreign = ended.began_near_floor && ended.cuts < CUTS_PER_FLOOR_HALVING;
+        self.foreign_queues = if is_foreign && has_held_back {
+            self.foreign_queues + 1
+        } else {
+            0
+        };
+        if self.foreign_queues == FOREIGN_QUEUES {
+            (self.floor, self.foreign_queues) = (FIRST_RATE.min(2.0 * self.floor), 0);
+            self.rate = self.rate.max(self.floor);
+        }
+    }
+
     fn exempt_the_timely(&mut self, witnesses: &[Witness]) {
         let is_late = |address| {
             witnesses
@@ -238,10 +268,16 @@ impl Link {
 
     /// The first cuts are gentle, because clients that hold back their acknowledgements do so together.
     fn cut(&mut self) {
-        let queueing = self.queueing.get_or_insert_default();
+        let queueing = self.queueing.get_or_insert_with(|| Queueing {
+            began_near_floor: self.rate <= NEAR_FLOOR * self.floor,
+            ..Queueing::default()
+        });
         (queueing.cuts, self.raises, self.steps_since_cut) = (queueing.cuts + 1, 0, 0);
         let factor = (1.0 - 0.04 * f64::from(queueing.cuts)).max(0.7);
-        self.rate = (self.rate.min(self.peak) * factor).max(LOWEST_RATE);
+        if queueing.cuts.is_multiple_of(CUTS_PER_FLOOR_HALVING) {
+            self.floor = LOWEST_RATE.max(self.floor / 2.0);
+        }
+        self.rate = (self.rate.min(self.peak) * factor).max(self.floor);
         if queueing.cuts.is_multiple_of(FUTILE_CUTS) {
             self.tolerance = LONGEST_TOLERANCE.min(2 * self.tolerance);
         }

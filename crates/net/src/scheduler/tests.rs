@@ -114,6 +114,31 @@ fn a_host_that_stands_still_half_the_time_still_uses_the_other_half() {
 }
 
 #[test]
+fn a_host_that_stands_still_at_random_from_its_start_does_not_stay_at_the_lowest_rate() {
+    for seed in 1..6_u64 {
+        let (mut random, mut is_stalled) = (seed * 0x9e3_779b_97f4_a7c1, false);
+        // Its stalls last 40 ms on average, and so do the times in between.
+        let stalls = Vec::from_iter((0..400_000).map(|_| {
+            random ^= random << 13;
+            random ^= random >> 7;
+            random ^= random << 17;
+            is_stalled ^= random.is_multiple_of(40);
+            is_stalled
+        }));
+        // It has little to send at first, so the first cut goes all the way down.
+        let mut link = Link::default();
+        for now in 0..300 {
+            link.hear(witness(now, stalls[now as usize] || now < 40));
+            link.pass(MILLISECOND, 1000.0, false);
+        }
+        let is_stalled = |now| stalls[now as usize];
+        let run = saturate_with_stalls(&mut link, 200e6, 1000, |_| Duration::ZERO, is_stalled);
+        let used = share_used(&run, 100e6);
+        assert!(used > 0.5, "seed {seed}: {used}");
+    }
+}
+
+#[test]
 fn a_full_link_gets_its_short_queue_back_after_a_fault() {
     let mut link = Link::default();
     saturate(&mut link, 650e6, 1000, |_| Duration::from_secs(1));

@@ -45,9 +45,10 @@ const TICK: Duration = Duration::from_millis(250);
 const BOOKMARK_DELAY: Duration = Duration::from_millis(500);
 /// For each kind, however many clients wait.
 const FETCHES_AT_ONCE: usize = 32;
-/// The versions of a longer past are fetched from all kube-apiservers, so many at once.
+/// The versions of a longer past are fetched from all kube-apiservers, so many at once, or so many at a lone one.
 const LONG_PAST_EVENTS: usize = 1000;
 const SPREAD_FETCHES_AT_ONCE: usize = 96;
+const LONE_FETCHES_AT_ONCE: usize = 64;
 const SHOWINGS_AT_ONCE: usize = 512;
 /// A fetch costs kube-apiserver as much as 30 objects of a list. But a list spares only the fetches of
 /// current versions, and that of a large kind has taken 80 s at a saturated server.
@@ -636,7 +637,11 @@ impl Follower {
             && self.list_delay.is_cancelled();
         let is_past_long = self.matcher.backlog().1 > LONG_PAST_EVENTS && !awaits_list;
         let standbys = self.second_watch.standbys().filter(|_| is_past_long);
-        let at_once = standbys.map_or(FETCHES_AT_ONCE, |_| SPREAD_FETCHES_AT_ONCE);
+        let at_once = match standbys {
+            Some(_) => SPREAD_FETCHES_AT_ONCE,
+            None if is_past_long => LONE_FETCHES_AT_ONCE,
+            None => FETCHES_AT_ONCE,
+        };
         while self.fetches.len() < at_once && self.failed_fetches < FETCHES_AT_ONCE {
             let of_past = (!awaits_list).then(|| self.matcher.next_want(true));
             let wants = [self.matcher.next_want(false), of_past.flatten()];
