@@ -67,3 +67,20 @@ With 30,000 pods, three caches and 63 s away at 2,000 writes a second, each cach
 | A giver waits until its history says what is on its way | A race, in which it gave a few hundred events and left the taker to ask again |
 
 These were not timed one by one. We did not stream the past to takers or controllers as it arrives: all its stretches now end at about the same time, and a history can be extended only from the newest end.
+
+## At full size
+
+One storm each on e709cc4d, with [35 machines](where-the-time-goes.md) whose hosts held back a quarter of the caches' cores. Seconds count from the caches' start.
+
+| 30 s away | 7cebea7a, its best storm | e709cc4d |
+| --- | --- | --- |
+| The replay of 100,000 events | 1.2 to 12.9 | 2.0 to 5.7, with 37 watches |
+| The other caches have the past | 16.3 to 19.2 | 8.2 and 8.3; up to 11.3 on the three starved hosts |
+| The first node is fresh; half; 99% | Half at 17.3; 19.3 | 8.5; 14.5; **30.0** |
+
+So the past no longer sets the time, but **the goal of 10 s was missed.** The last tenth waited for [a pacer](bugs/stolen_host_paces_link_to_nothing.md), and the others mostly for their handshakes.
+
+**The margin is still thin.** The pods were located only after 2.0 s, and two of three kube-apiservers had by then forgotten the oldest revisions. A miss would now be a gap of a few thousand, which etcd names.
+Beginning the replay before the kind is located would gain up to 1.5 s. Seven of the 37 watches were rivals that were outrun before they had opened, so a watch now gets at most one a second.
+
+After 60 s away the caches said 410 at 2.8 s. The one list then took 14.5 s, and the nodes were fresh after 23 s, and 40 at p99. That run was not valid, with a write p99 of 3.1 s.
