@@ -114,6 +114,10 @@ impl Barrier {
         self.is_trusted().then(|| self.last_whole())
     }
 
+    pub fn awaits_first_list(&self) -> bool {
+        self.cleared == Doubt(0) && self.trusted_until.is_none()
+    }
+
     fn is_trusted(&self) -> bool {
         self.cleared == self.doubts && !self.has_gone_back
     }

@@ -74,8 +74,8 @@ enum End {
 
 impl KindUpstream {
     /// Gives the cache the kind's changes, from `first` and from the connections that take its place.
-    /// It returns why no watch can go on.
-    pub async fn feed(&self, first: Opened) -> &'static str {
+    /// It returns why no watch can go on, or `None` if it `may_start_over` and that is cheaper.
+    pub async fn feed(&self, first: Opened, may_start_over: bool) -> Option<&'static str> {
         let mut opened = Ok(Some(first));
         let (mut misses, mut last_well, mut stall) = (0, Instant::now(), FIRST_STALL);
         let position = || self.prover.with_barrier(|it| it.position());
@@ -87,7 +87,18 @@ impl KindUpstream {
                     let end = self.relay(watch, stall).await;
                     self.prover.with_barrier(Barrier::lose_watch);
                     if end == End::MayLackChanges {
-                        return "its watch has opened at a revision that changed several objects";
+                        return Some(
+                            "its watch has opened at a revision that changed several objects",
+                        );
+                    }
+                    // The next watch would cost a second list. It would also begin behind, and kube-apiserver
+                    // often ends such a watch of a busy kind several times before it has caught up.
+                    if may_start_over
+                        && end == End::Closed
+                        && position() > before
+                        && self.prover.with_barrier(|it| it.awaits_first_list())
+                    {
+                        return None;
                     }
                     if position() > before || began.elapsed() > 2 * OPEN_TIMEOUT {
                         (misses, last_well) = (0, Instant::now());
@@ -108,11 +119,11 @@ impl KindUpstream {
             }
             misses += usize::from(is_miss);
             if misses == MAX_MISSES {
-                return "no kube-apiserver of the same release resumes its watch";
+                return Some("no kube-apiserver of the same release resumes its watch");
             } else if last_well.elapsed() > PATIENCE {
-                return "kube-apiserver keeps failing to list or watch it";
+                return Some("kube-apiserver keeps failing to list or watch it");
             } else if self.seams.is_full() {
-                return "its watch keeps moving faster than it can be listed";
+                return Some("its watch keeps moving faster than it can be listed");
             } else if !is_miss {
                 sleep_until(began + RETRY).await;
             }
@@ -186,6 +197,9 @@ impl KindUpstream {
                 Err(end) => return end,
             };
             mark = mark.after(&news);
+            if matches!(news, Replayed::Change(_)) {
+                self.prover.note_change();
+            }
             let is_suspect = matches!(news, Replayed::Change(_))
                 // The watch cache may have forgotten a part of the very first revision.
                 && (mark.revision == after + 1 || mark.revision >= reached.max(after + 1))

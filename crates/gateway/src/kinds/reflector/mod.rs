@@ -56,6 +56,8 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_MISSES: usize = 12;
 /// How long watchers are left without news while kube-apiserver is ready, and yet fails to watch or list.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// A young watch cache lets only ten events queue behind a watch, and doubles that about this often.
+const MAX_FALSE_STARTS: usize = 8;
 /// The news that may wait for the cache. The long watch is not read beyond it.
 const MAX_UNREAD_NEWS: usize = 200_000;
 
@@ -106,6 +108,7 @@ impl Reflector {
         routes.wait_for_use(&self.kind).await;
         let share = self.api_only.share_of_links();
         let (mut pause, mut release) = (FIRST_PAUSE, None::<Pinned>);
+        let mut false_starts = 0;
         loop {
             let began = Instant::now();
             let reason = match self.begin(&servers, &share.spread).await {
@@ -114,13 +117,22 @@ impl Reflector {
                     if earlier.is_some_and(|it| !it.is_same_release(&start.release)) {
                         self.defined_at = None;
                     }
-                    self.follow(start, share.spread.clone()).await
+                    let may_start_over = false_starts < MAX_FALSE_STARTS;
+                    let Some(reason) = self
+                        .follow(start, share.spread.clone(), may_start_over)
+                        .await
+                    else {
+                        false_starts += 1;
+                        routes.set(&self.kind, Reason::Checking);
+                        continue;
+                    };
+                    reason
                 }
                 Err(reason) => reason,
             };
             routes.set(&self.kind, reason);
             if began.elapsed() > LONGEST_PAUSE {
-                pause = FIRST_PAUSE;
+                (pause, false_starts) = (FIRST_PAUSE, 0);
             } else if pause > HOLD {
                 routes.stop_holding(&self.kind);
             }
@@ -231,7 +243,7 @@ impl Reflector {
         join_all(Vec::from_iter((0..SPREAD).map(warm))).await;
     }
 
-    /// One run. It returns the kind's way until the next.
+    /// One run. It returns the kind's way until the next, or `None` if the next should begin at once.
     async fn follow(
         &mut self,
         Start {
@@ -240,7 +252,8 @@ impl Reflector {
             conduct,
         }: Start,
         spread: Arc<Spread>,
-    ) -> Reason {
+        may_start_over: bool,
+    ) -> Option<Reason> {
         let revision = watch.after;
         let defined_at = *self.defined_at.get_or_insert(revision);
         let (
@@ -293,10 +306,10 @@ impl Reflector {
         routes.set(kind, Reason::Shown);
         let supplying = async {
             let why = tokio::select! {
-                why = upstream.feed(watch) => why,
+                why = upstream.feed(watch, may_start_over) => why?,
                 unlisted = upstream.keep_listing() => match unlisted {
-                    Unlisted::Differs => return ("kube-apiserver now lists it otherwise, as with other defaults or after a restore of etcd", true),
-                    Unlisted::Compacted => return ("its watch has moved at a revision that is compacted, so a restore of etcd cannot be ruled out", true),
+                    Unlisted::Differs => return Some(("kube-apiserver now lists it otherwise, as with other defaults or after a restore of etcd", true)),
+                    Unlisted::Compacted => return Some(("its watch has moved at a revision that is compacted, so a restore of etcd cannot be ruled out", true)),
                     Unlisted::Failed => "no kube-apiserver of the same release lists it",
                 },
             };
@@ -304,20 +317,20 @@ impl Reflector {
             if self.definition.is_some() {
                 memory.finish(&kind.name()).await;
             }
-            (why, false)
+            Some((why, false))
         };
         let (why, is_past_void) = tokio::select! {
             biased;
             stop = upstream.prover.run() => match stop {
                 Stop::StoreHasGoneBack => ("its revisions have gone back, as after a restore of etcd", true),
-                Stop::NotPermitted => return Reason::NotPermitted,
+                Stop::NotPermitted => return Some(Reason::NotPermitted),
             },
             ending = reflecting => match ending {
-                Ending::Unsupported(why) => return Reason::Unsupported(why),
+                Ending::Unsupported(why) => return Some(Reason::Unsupported(why)),
                 _ => ("a change does not fit its history, as when one revision changes several objects", true),
             },
             Some(never) = OptionFuture::from(releasing) => match never {},
-            ending = supplying => ending,
+            ending = supplying => ending?,
         };
         tracing::warn!(
             resource = kind.resource(),
@@ -327,6 +340,6 @@ impl Reflector {
         // No list has shown that the changes which watchers were given last belong to their history.
         let is_unchecked = upstream.prover.with_barrier(|it| it.has_moved_in_doubt());
         self.defined_at.take_if(|_| is_past_void || is_unchecked);
-        Reason::Checking
+        Some(Reason::Checking)
     }
 }

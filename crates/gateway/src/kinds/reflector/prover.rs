@@ -52,6 +52,11 @@ pub const STANDSTILL_GAP: Duration = Duration::from_millis(200);
 const STEADY: Duration = Duration::from_secs(3);
 /// Below the timer's shortest period, so that each of its beats finds a watch that is due.
 const WATCH_GAP: Duration = Duration::from_millis(900);
+/// A kind that has changed within this time needs no bookmark yet. Each short watch of a busy kind holds up
+/// kube-apiserver's dispatcher, which then has no patience left for the long one, and ends it.
+const BUSY: Duration = Duration::from_millis(150);
+/// It still gets one this often on each connection, which would show that the long watch lags.
+const BUSY_WATCH_GAP: Duration = Duration::from_secs(4);
 const WARMING_GAP: Duration = Duration::from_secs(1);
 /// A kind with this many changes is behind and not quiet, and the watch would only add to the load.
 const MAX_CHANGES: usize = 32;
@@ -65,6 +70,8 @@ pub struct Prover {
     definition: Option<Arc<Definition>>,
     state: watch::Sender<State>,
     last_slow_probe: Mutex<Option<Instant>>,
+    /// When the long watch last brought one.
+    last_change: Mutex<Option<Instant>>,
 }
 
 /// Why no read can pass any more.
@@ -98,6 +105,7 @@ impl Prover {
             definition,
             state,
             last_slow_probe: Mutex::default(),
+            last_change: Mutex::default(),
         }
     }
 
@@ -323,12 +331,24 @@ impl Prover {
         }
     }
 
+    pub fn note_change(&self) {
+        *self.last_change.lock() = Some(Instant::now());
+    }
+
+    async fn falls_quiet(&self) {
+        let busy_until = || self.last_change.lock().map(|it| it + BUSY);
+        while let Some(until) = busy_until().filter(|it| *it > Instant::now()) {
+            sleep_until(until).await;
+        }
+    }
+
     async fn keep_watching(&self, slot: usize) -> Infallible {
         let (mut open, mut next) = (FuturesUnordered::new(), Instant::now());
         loop {
             let due = async {
                 sleep_until(next).await;
                 self.wait_for(|it| it.wants_bookmarks).await;
+                _ = timeout(BUSY_WATCH_GAP, self.falls_quiet()).await;
             };
             tokio::select! {
                 Some(_) = open.next() => {}
