@@ -370,7 +370,7 @@ impl Gateway {
         let take_turn = || Box::pin(self.fallback.turn(caller.flow(), read));
         let overdue = async {
             sleep(URGENT_PATIENCE).await;
-            while !is_impatient && !self.routes.awaits_large_list(read) {
+            while !is_impatient && !self.routes.is_large(read) {
                 sleep(URGENT_PATIENCE / 4).await;
             }
             take_turn().await

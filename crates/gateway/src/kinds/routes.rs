@@ -119,8 +119,6 @@ struct Entry {
     conduct: Conduct,
     /// Cancelled once the kind's first list may begin.
     list_delay: CancellationToken,
-    /// Whether the cache has had all its objects since it was last located.
-    has_objects: bool,
     /// How many lists of one name or one node have come before then.
     unlisted_reads: AtomicUsize,
     served: CancellationToken,
@@ -308,17 +306,9 @@ impl Routes {
         Some(state.revision_of(&[prefix, name].concat()))
     }
 
-    /// Whether a read's kind is large, and the cache does not have all its objects yet.
-    pub fn awaits_large_list(&self, read: &Attributes) -> bool {
-        let has_copy = self.memory.last_state().is_some_and(|it| it.is_whole());
-        self.entry(&read.kind()).is_some_and(|entry| {
-            let entry = entry.borrow();
-            entry.conduct.is_large && !(entry.has_objects && has_copy)
-        })
-    }
-
-    pub(super) fn note_objects(&self, kind: &Kind) {
-        self.modify(kind, |entry| entry.has_objects = true);
+    /// Whether a read's kind is known to be large, so that memory may need seconds to have it or to catch up.
+    pub fn is_large(&self, read: &Attributes) -> bool {
+        (self.entry(&read.kind())).is_some_and(|entry| entry.borrow().conduct.is_large)
     }
 
     /// The revision before which the objects of a read's kind may have had another form.
@@ -512,7 +502,6 @@ impl Routes {
                 is_settling: false,
                 conduct: Conduct::default(),
                 list_delay: CancellationToken::new(),
-                has_objects: false,
                 unlisted_reads: 0.into(),
                 served: CancellationToken::new(),
                 passed_on: CancellationToken::new(),
@@ -564,7 +553,7 @@ impl Routes {
 
     pub(super) fn note_location(&self, kind: &Kind, revision: i64, conduct: Conduct) {
         self.modify(kind, |entry| {
-            (entry.located_at, entry.conduct, entry.has_objects) = (revision, conduct, false)
+            (entry.located_at, entry.conduct) = (revision, conduct)
         });
     }
 

@@ -444,7 +444,6 @@ impl Run<'_> {
             if !is_declined && !self.is_list_declined(objects, false).await {
                 self.list(&source, is_large).await?;
             }
-            shared.routes.note_objects(kind);
             std::future::pending::<Result<Infallible, Failure>>().await
         };
         let outcome = tokio::select! {

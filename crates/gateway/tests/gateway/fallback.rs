@@ -417,3 +417,14 @@ async fn a_cache_that_is_cut_off_keeps_its_last_verdict_on_restores() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_persons_list_of_a_namespace_leaves_a_large_kind_that_is_listed_but_late() {
+    let world = World::new(1);
+    world.script.lock().more_pods = 150_000;
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    eventually("it is listed", || world.memory.0.lock().lists == 1).await;
+    let late = get(&gateway, &ann, "/api/v1/namespaces/a/pods?slow=1", &[]);
+    assert_eq!(source(&within_a_minute(late).await), world.servers[0].url);
+}
