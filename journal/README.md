@@ -85,6 +85,8 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [replaying-side-by-side](replaying-side-by-side.md) | Why a saturated kube-apiserver replays slowly, opening more watches the slower they are, and giving up a lost past at once |
 | [kinds-from-peers](kinds-from-peers.md) | Taking a kind's objects and past from another cache, and getting the past sooner |
 | [comparisons-in-the-store](comparisons-in-the-store.md) | Starting a large kind with no list |
+| [listing-at-once](listing-at-once.md) | Listing a large kind at all kube-apiservers, and what else a storm asks of them |
+| [cold-start-with-the-api](cold-start-with-the-api.md) | Why a cold start with only the API fed its own overload |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, phase by phase, beside the limit |
 | [kubernetes-at-full-size](kubernetes-at-full-size.md) | 8,000 and 20,000 stock nodes between machines, and the copy of etcd |
 | [api-only](api-only.md) | A barrier, resumes and an installation that need only the Kubernetes API |

@@ -7,27 +7,23 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
-use futures::future::select_all;
 use http::StatusCode;
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::sync::OnceCell;
-use tokio::time::sleep;
 
+use super::hedge::hedged;
 use super::string;
 use crate::Defaults;
-use crate::apiservers::{Answer, JSON, Pinned, Query, Server};
+use crate::apiservers::{JSON, Pinned, Query, Server};
 
 /// Older releases ignore the filter, and send some megabytes.
 const GATES_PATH: &str = "/metrics?name%5B%5D=kubernetes_feature_enabled";
 const GATE_PREFIX: &str = "kubernetes_feature_enabled{";
-const GATES_ATTEMPTS: u32 = 10;
-const GATES_INTERVAL: Duration = Duration::from_secs(1);
 const REMEMBERED_PROCESSES: usize = 64;
 
 /// Asks each process once, however many kinds are followed there.
@@ -64,7 +60,8 @@ impl KnownDefaults {
 async fn ask(source: &Pinned) -> anyhow::Result<String> {
     let (version, metrics) = tokio::try_join!(
         source.ask(Query::get("/version", JSON)),
-        ask_for_gates(source)
+        // For that page, 1.34 dials one member of etcd at random, and waits 20 s if it is down.
+        hedged(|| source.ask(Query::get(GATES_PATH, "text/plain")))
     )?;
     let version = version.json().context("cannot get /version")?;
     if matches!(
@@ -81,18 +78,6 @@ async fn ask(source: &Pinned) -> anyhow::Result<String> {
     let is_ok = metrics.status.is_success();
     ensure!(is_ok, "cannot get /metrics: {}", metrics.complaint());
     Ok(name(&version, &String::from_utf8_lossy(&metrics.body)))
-}
-
-/// For that page, 1.34 dials one member of etcd at random, and waits 20 s if it is down. So this asks
-/// again while it waits, and takes the first answer.
-async fn ask_for_gates(source: &Pinned) -> anyhow::Result<Answer> {
-    let attempts = (0..GATES_ATTEMPTS).map(|nth| {
-        Box::pin(async move {
-            sleep(GATES_INTERVAL * nth).await;
-            source.ask(Query::get(GATES_PATH, "text/plain")).await
-        })
-    });
-    select_all(Vec::from_iter(attempts)).await.0
 }
 
 fn name(version: &Value, metrics: &str) -> String {

@@ -11,6 +11,7 @@ use http::{HeaderValue, StatusCode};
 use serde_json::Value;
 use tidemark_replica::Verdict;
 
+use super::hedge::hedged;
 use super::reason::Reason;
 use super::wire::Wire;
 use super::{Shared, string};
@@ -145,7 +146,8 @@ async fn first_object(
 ) -> Result<Location, Failure> {
     // With a limit and no selector, it is answered even while the server's own cache fills.
     let path = format!("{}?limit=1", kind.list_path(namespace));
-    let (response, _connection) = source.open_stream(Query::get(&path, kind.accept())).await?;
+    let (response, _connection) =
+        hedged(|| source.open_stream(Query::get(&path, kind.accept()))).await?;
     Failure::unless_ok(response.status(), "list", source.server())?;
     let warnings = Vec::from_iter(response.headers().get_all(WARNING).iter().cloned());
     let page = Wire::new(response).page().await.map_err(Failure::Refused)?;
@@ -198,7 +200,7 @@ pub async fn shares_prefix(shared: &Shared) -> anyhow::Result<bool> {
     for _ in 0..3 {
         drop(current_state(&*shared.memory).await);
         let query = Query::get("/api/v1/namespaces/default", JSON);
-        let theirs: Value = shared.servers.ask(query).await?.json()?;
+        let theirs: Value = hedged(|| shared.servers.ask(query.clone())).await?.json()?;
         shared.memory.prove_fresh().await?;
         let state = shared.memory.state().context("the cache has no state")?;
         let ours = state.revision_of(DEFAULT_NAMESPACE_KEY);

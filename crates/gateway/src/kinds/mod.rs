@@ -9,6 +9,7 @@ mod defaults;
 mod definitions;
 pub(crate) mod discovery;
 mod first_floor;
+mod hedge;
 mod json;
 mod late_servers;
 mod listing;

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use self::parallel::{Candidate, FirstPage, list_rest};
 pub use self::same_build::same_builds;
+use super::hedge::hedged;
 use super::location::Failure;
 use super::wire::Wire;
 use crate::Kind;
@@ -38,7 +39,8 @@ pub async fn list(
 ) -> Result<List, Failure> {
     let first = async |limit| {
         let path = first_path(kind, limit, at);
-        let (response, stream) = source.open_stream(Query::get(&path, kind.accept())).await?;
+        let (response, stream) =
+            hedged(|| source.open_stream(Query::get(&path, kind.accept()))).await?;
         Failure::unless_ok(response.status(), "list", source.server())?;
         let page = Wire::new(response).page().await.map_err(Failure::Refused)?;
         let (revision, token, remaining) = (page.revision, page.token.clone(), page.remaining);
