@@ -2,7 +2,8 @@
 
 **Result.** A large kind is listed in up to 12 stretches at one revision, over four connections to each kube-apiserver of the same build. The decision stands, and supersedes the chain of pages in [shown versions](shown-versions.md).
 
-FULLSIZE
+**Its time at full size has not been measured.** By the costs below, 400,000 pods take about 21 core-seconds, on up to 12 cores, and 190 MB. On 8 shared cores, where all servers compete and there is no link, it gained nothing:
+96,000 pods took 6.7 and 7.9 s with gzip and no LTO, against 4.9 and 10.8 s before.
 
 ## The problem
 
@@ -47,18 +48,21 @@ An idle connection repeats a page that another server has had for 1.5 times as l
 A server sends pages only if it keeps the kind in our etcd, and has the followed one's feature gates and its whole `/version`. Services, and servers whose gates are hidden, stay with one process.
 
 The first request of a location or a list is repeated after 1 s, and then more rarely. When a machine died with its member of etcd, one such request in three had waited 10 s for that member.
+For the same cause, a `/readyz` that only etcd holds up is asked once more before its server counts as unready: at full size each cache had dropped a live server 27 to 45 times in a few minutes.
+And while the store is silent, a kind asks kube-apiserver nothing. None of the three was measured.
 
 ## What else a storm asks of kube-apiserver
 
-`compat/bench nodes` with 600 nodes, 30,000 pods, three caches and 20 s away, on 8 busy cores, once. These are the requests in kube-apiserver's own log for 11 s, from 2.5 s after the caches' start.
+`compat/bench nodes` with 600 nodes, 30,000 pods, three caches and 20 s away, on 8 busy cores, once. These are the requests in kube-apiserver's own log for the 12 s around the caches' start and their clients' return.
 
 | Requests | Count | Could they wait? |
 | --- | --- | --- |
-| Renewals of leases, and the gets before them | 855 | No: those nodes have been silent for the whole outage |
-| Checks of health and of a connection's process | 232 | They cost almost nothing |
-| Looks for standbys | About 80 | They already wait 4 s. Those of a namespaced kind no longer walk its keys |
-| Lists of small kinds | About 20 | Nodes wait for them |
-| Reviews of tokens and of access | None among the 40 commonest, down to a single request | |
+| Renewals of leases, and the gets before them | 932 | No: those nodes have been silent for the whole outage |
+| Checks of health and of a connection's process | 280 | They cost almost nothing |
+| Locating kinds, and looking for standbys | 159 | The looks already wait 4 s. Those of a namespaced kind no longer walk its keys |
+| Watches, and lists of small kinds | 139 | Nodes wait for them |
+| Reviews | 9 | |
+| Others of the caches' own, such as discovery | 168 | Not examined |
 
 So the caches' own requests are few, and we found none worth putting off. What they cost lies in [the replay's watches](replaying-side-by-side.md). At full size the renewals are up to 40,000 requests, which kube-apiserver would get without caches too.
 

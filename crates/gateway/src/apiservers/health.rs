@@ -8,6 +8,7 @@ use http::header::{AUTHORIZATION, STRICT_TRANSPORT_SECURITY};
 use http::uri::PathAndQuery;
 use http::{HeaderValue, StatusCode, Uri};
 use serde_json::Value;
+use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::server::{exchange, own_message};
@@ -126,7 +127,11 @@ impl ApiServers {
     }
 }
 
-pub(super) async fn check(server: &Server) -> (ServerReport, Reach) {
+/// The release of a server that is ready, unless it is late. If it is, this also gives the status with which
+/// it has answered a question that needs no etcd.
+async fn ask_release(
+    server: &Server,
+) -> (Result<anyhow::Result<String>, Elapsed>, Option<StatusCode>) {
     let asking = async {
         let (version, readiness) =
             tokio::try_join!(server.ask(Query::get("/version", JSON)), server.ask(READYZ))?;
@@ -138,17 +143,10 @@ pub(super) async fn check(server: &Server) -> (ServerReport, Reach) {
         ensure!(readiness.status.is_success(), "its /readyz fails");
         release_in(&version)
     };
-    let is_api_only = server.credentials.load().is_api_only();
-    let dialing = async {
-        match is_api_only {
-            true => Ok(()),
-            false => server.connection(Lane::FrontProxy).await.map(drop),
-        }
-    };
-    let mut has_answered = false;
+    let mut sign_of_life = None;
     let listening = async {
         sleep(SIGN_OF_LIFE_DELAY).await;
-        has_answered = server.ask(READYZ_BUT_FOR_ETCD).await.is_ok();
+        sign_of_life = (server.ask(READYZ_BUT_FOR_ETCD).await.ok()).map(|it| it.status);
         std::future::pending().await
     };
     let asking = async {
@@ -157,11 +155,29 @@ pub(super) async fn check(server: &Server) -> (ServerReport, Reach) {
             never = listening => never,
         }
     };
-    let (version, front_proxy) = tokio::join!(
-        timeout(CHECK_TIMEOUT, asking),
-        timeout(CHECK_TIMEOUT, dialing)
-    );
-    let is_silent = version.is_err() && !has_answered;
+    (timeout(CHECK_TIMEOUT, asking).await, sign_of_life)
+}
+
+pub(super) async fn check(server: &Server) -> (ServerReport, Reach) {
+    let is_api_only = server.credentials.load().is_api_only();
+    let asking = async {
+        let outcome = ask_release(server).await;
+        // One slow answer of etcd, or one member that is lost, would otherwise drop every server in turn.
+        let only_waits_for_etcd = matches!(outcome, (Err(_), Some(StatusCode::OK)));
+        match only_waits_for_etcd && !is_api_only && server.is_ready.load(Relaxed) {
+            true => ask_release(server).await,
+            false => outcome,
+        }
+    };
+    let dialing = async {
+        match is_api_only {
+            true => Ok(()),
+            false => server.connection(Lane::FrontProxy).await.map(drop),
+        }
+    };
+    let ((version, sign_of_life), front_proxy) =
+        tokio::join!(asking, timeout(CHECK_TIMEOUT, dialing));
+    let is_silent = version.is_err() && sign_of_life.is_none();
     (server.is_silent).send_if_modified(|was| std::mem::replace(was, is_silent) || is_silent);
     // Its address is a balancer's, and no kind depends on one process. The next dial may find a better one.
     if is_api_only && !matches!(version, Ok(Ok(_))) {

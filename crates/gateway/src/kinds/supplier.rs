@@ -40,6 +40,8 @@ use crate::{Kind, State, Verdicts};
 
 /// A kube-apiserver needs seconds to get ready, so its return is noticed before it is.
 const RETRY: Duration = Duration::from_millis(200);
+/// Between attempts during which the store keeps falling silent.
+const LONGEST_UNPROVEN_PAUSE: Duration = Duration::from_secs(2);
 /// A kind that had to be passed on is tried again, ever more rarely.
 const FIRST_RETRIAL: Duration = Duration::from_secs(1);
 const LAST_RETRIAL: Duration = Duration::from_secs(120);
@@ -275,7 +277,7 @@ impl Run<'_> {
     /// Follows one server after another. Returns if the kind has to be passed on.
     async fn supply(&self) -> Reason {
         let Supplier { shared, kind, .. } = self.supplier;
-        let (mut refused_since, mut is_reported) = (None, false);
+        let (mut refused_since, mut is_reported, mut pause) = (None, false, RETRY);
         loop {
             let (mut loss, mut is_unproven, mut is_elsewhere) = (Loss::Unanswered, false, false);
             for server in upgrade::servers_in_order(shared, self.held_defaults()).await {
@@ -285,7 +287,7 @@ impl Run<'_> {
                 let began = Instant::now();
                 let why = match self.follow(server).await {
                     Ok(()) => {
-                        (loss, is_reported) = (Loss::Ended, false);
+                        (loss, is_reported, pause) = (Loss::Ended, false, RETRY);
                         self.show(Showing::Lost(loss)).await;
                         sleep(RETRY.saturating_sub(began.elapsed())).await;
                         break;
@@ -334,7 +336,16 @@ impl Run<'_> {
                 self.has_stopped_holding.store(true, Relaxed);
                 shared.routes.stop_holding(kind);
             }
-            sleep(RETRY).await;
+            sleep(pause).await;
+            pause = match is_unproven {
+                true => LONGEST_UNPROVEN_PAUSE.min(pause * 2),
+                false => RETRY,
+            };
+            // Each attempt costs kube-apiserver a dozen requests, and they are in vain without the store.
+            while is_unproven && shared.memory.store_revision().await.is_err() {
+                self.leave_if_stranded();
+                sleep(RETRY).await;
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! What the other kube-apiservers do for a cache when one has frozen.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::StreamExt;
 use futures::future::join_all;
@@ -51,4 +52,18 @@ async fn a_read_leaves_a_frozen_kube_apiserver_although_no_other_is_ready() {
     for answer in within_a_minute(join_all(reads)).await {
         assert_eq!(source(&answer), world.servers[1].url);
     }
+}
+
+#[tokio::test]
+async fn a_kube_apiserver_stays_in_use_if_etcd_holds_up_one_of_its_checks() {
+    static HAS_STALLED: AtomicBool = AtomicBool::new(false);
+    let world = World::new(1);
+    let gateway = world.ready_gateway().await;
+    let checks = world.seen("/readyz").len();
+    world.script.lock().stalls = Some(|it| it.uri == "/readyz" && !HAS_STALLED.swap(true, Relaxed));
+    eventually("it is checked again", || {
+        assert!(gateway.report().apiservers[0].problem.is_none());
+        world.seen("/readyz").len() >= checks + 3
+    })
+    .await;
 }
