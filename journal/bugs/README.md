@@ -1106,3 +1106,5 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`tidemark preflight` passed a control plane on which no cache gets ready](preflight_passes_without_group_headers.md)
 - [`tidemark preflight` took a cache for kube-apiserver](preflight_takes_cache_for_apiserver.md)
 - [A cache whose read of etcd had stalled took nothing from a peer that had a whole copy](stalled_origin_blocks_whole_peer.md)
+- [Large transactions ended leases that were renewed on time](large_txn_ends_leases.md)
+- [A suspended member of 0.7.0 cannot return with that release](suspended_old_member_cannot_return.md) (**open**)

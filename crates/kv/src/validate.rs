@@ -1,7 +1,9 @@
 //! Checks on a request that need no state. Where etcd has the same check, errors come in its order.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
+use bytes::Bytes;
 use tidemark_history::KeyRange;
 use tidemark_proto::etcdserverpb::compare::{CompareResult, CompareTarget};
 use tidemark_proto::etcdserverpb::range_request::{SortOrder, SortTarget};
@@ -172,7 +174,8 @@ fn compare(compare: &Compare) -> Result<(), Status> {
 #[derive(Default)]
 struct Writes<'a> {
     puts: BTreeSet<&'a [u8]>,
-    deletes: Vec<KeyRange>,
+    /// By their starts. None overlaps another, so one search shows whether a key is deleted.
+    deletes: BTreeMap<Bytes, KeyRange>,
 }
 
 impl<'a> Writes<'a> {
@@ -194,13 +197,12 @@ impl<'a> Writes<'a> {
                 Request::RequestRange(_) => continue,
                 Request::RequestPut(put) => _ = next.puts.insert(&put.key),
                 Request::RequestDeleteRange(delete) => {
-                    next.deletes
-                        .push(KeyRange::from_etcd(&delete.key, &delete.range_end));
+                    next.delete(KeyRange::from_etcd(&delete.key, &delete.range_end));
                 }
                 Request::RequestTxn(nested) => next = Self::of_either_branch(nested)?,
             }
             if !all.puts.is_disjoint(&next.puts)
-                || all.deletes_a_put_of(&next)
+                || next.puts.iter().any(|key| all.deletes_key(key))
                 || next.deletes_a_put_of(&all)
             {
                 return Err(Error::DuplicateKey);
@@ -211,7 +213,7 @@ impl<'a> Writes<'a> {
     }
 
     fn deletes_a_put_of(&self, other: &Self) -> bool {
-        self.deletes.iter().any(|keys| {
+        self.deletes.values().any(|keys| {
             other
                 .puts
                 .range(&keys.start[..]..)
@@ -222,6 +224,89 @@ impl<'a> Writes<'a> {
 
     fn add(&mut self, other: Self) {
         self.puts.extend(other.puts);
-        self.deletes.extend(other.deletes);
+        other.deletes.into_values().for_each(|it| self.delete(it));
+    }
+
+    fn deletes_key(&self, key: &[u8]) -> bool {
+        let mut earlier = self.deletes.range::<[u8], _>((Unbounded, Included(key)));
+        earlier.next_back().is_some_and(|(_, it)| it.contains(key))
+    }
+
+    fn delete(&mut self, mut keys: KeyRange) {
+        if keys.is_empty() {
+            return;
+        }
+        while let Some((start, last)) = (self.deletes)
+            .range::<Bytes, _>((Unbounded, keys.end.as_ref().map_or(Unbounded, Excluded)))
+            .next_back()
+            && last.overlaps(&keys)
+        {
+            let start = start.clone();
+            keys.end = keys.end.zip(last.end.clone()).map(|(a, b)| a.max(b));
+            self.deletes.remove(&start);
+            keys.start = keys.start.min(start);
+        }
+        self.deletes.insert(keys.start.clone(), keys);
+    }
+}
+
+#[cfg(test)]
+mod duplicate_key_tests {
+    use super::*;
+
+    fn put(key: impl Into<Bytes>) -> RequestOp {
+        let put = PutRequest {
+            key: key.into(),
+            ..PutRequest::default()
+        };
+        RequestOp {
+            request: Some(Request::RequestPut(put)),
+        }
+    }
+
+    fn delete(key: impl Into<Bytes>, range_end: impl Into<Bytes>) -> RequestOp {
+        let (key, range_end) = (key.into(), range_end.into());
+        let delete = DeleteRangeRequest {
+            key,
+            range_end,
+            ..DeleteRangeRequest::default()
+        };
+        RequestOp {
+            request: Some(Request::RequestDeleteRange(delete)),
+        }
+    }
+
+    #[test]
+    fn a_put_is_refused_if_any_of_three_ranges_before_it_has_its_key() {
+        // An end of 0 is no upper bound, and one at or below the start makes a range empty.
+        let ranges =
+            Vec::from_iter((1..6u8).flat_map(|start| (0..7u8).map(move |end| (start, end))));
+        for nth in 0..ranges.len().pow(3) {
+            let chosen = [0, 1, 2].map(|it| ranges[nth / ranges.len().pow(it) % ranges.len()]);
+            for key in 1..8u8 {
+                let deletes = chosen
+                    .iter()
+                    .map(|&(start, end)| delete(vec![start], vec![end]));
+                let operations = Vec::from_iter(deletes.chain([put(vec![key])]));
+                let is_deleted =
+                    (chosen.iter()).any(|&(start, end)| start <= key && (key < end || end == 0));
+                assert_eq!(
+                    Writes::of_all(&operations).is_err(),
+                    is_deleted,
+                    "{chosen:?} {key}"
+                );
+            }
+        }
+    }
+
+    /// Comparing each put with each deletion would take hours.
+    #[test]
+    fn many_puts_after_many_deletions_are_checked() {
+        let deletes = (0..300_000).map(|it| delete(format!("old-{it}"), ""));
+        let mut operations =
+            Vec::from_iter(deletes.chain((0..300_000).map(|it| put(format!("new-{it}")))));
+        assert!(Writes::of_all(&operations).is_ok());
+        operations.push(put("old-7"));
+        assert!(Writes::of_all(&operations).is_err());
     }
 }

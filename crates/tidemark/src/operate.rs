@@ -292,7 +292,7 @@ async fn suspend(Existing { member, cluster }: Existing) -> anyhow::Result<()> {
     print(&added.context(finish)?)?;
     Ok(writeln!(
         stdout(),
-        "Start {member} as before. It votes again once it has caught up."
+        "Start {member} as before, with no older release than the others'. It votes again once it has caught up."
     )?)
 }
 

@@ -185,18 +185,20 @@ async fn a_kind_that_has_no_objects_yet_ends_no_watch_and_loses_none_of_its_firs
     let record = (RECORD.into(), String::from_utf8(record.encode()).unwrap());
     let listing = (own_keys::listing_key("/registry/"), String::new());
     let applied = store.put_all([record, listing, task("first")]).await;
+    let next = store.put_all([task("next")]).await;
     let later = store.put_pod("b", "n1").await;
 
     let on_n1 = format!("{TASKS}?{ON_N1}");
     let mut of_tasks = Vec::new();
     for (cache, watch) in cluster.caches.iter().zip(&mut watches) {
         expect_change(watch, "ADDED", "b", later).await;
-        assert_eq!(cache.http().names(&on_n1).await, ["first"]);
+        assert_eq!(cache.http().names(&on_n1).await, ["first", "next"]);
         let resume = format!("{on_n1}&watch=true&resourceVersion={applied}");
         of_tasks.push(cache.http().watch(&resume).await);
     }
     let second = store.put_all([task("second")]).await;
     for watch in &mut of_tasks {
+        expect_change(watch, "ADDED", "next", next).await;
         expect_change(watch, "ADDED", "second", second).await;
     }
 }
