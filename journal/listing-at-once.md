@@ -2,7 +2,11 @@
 
 **Result.** A large kind is listed in up to 12 stretches at one revision, over four connections to each kube-apiserver of the same build. The decision stands, and supersedes the chain of pages in [shown versions](shown-versions.md).
 
-**Its time at full size has not been measured.** By the costs below, 400,000 pods take about 21 core-seconds, on up to 12 cores, and 190 MB. On 8 shared cores, where all servers compete and there is no link, it gained nothing:
+**At full size it took 14.5 s in one storm, against 29 s before and a goal of 4** (e709cc4d, 60 s away, 385,000 pods; other machines than before, and not a valid run).
+The list had only a small part of those servers. One's profile of the first 13 s had 74 core-seconds: 27 for copies of pods for watches from the past, 30 for its collector, and 8.6 for all lists. The watches were those of [replays that were then abandoned](replaying-side-by-side.md).
+By the costs below, the list needs about 21 core-seconds in all, on up to 12 cores, and 190 MB. Its parts were not timed by themselves.
+
+On 8 shared cores, where all servers compete and there is no link, it gained nothing:
 96,000 pods took 6.7 and 7.9 s with gzip and no LTO, against 4.9 and 10.8 s before.
 
 ## The problem
@@ -64,7 +68,7 @@ And while the store is silent, a kind asks kube-apiserver nothing. None of the t
 | Reviews | 9 | |
 | Others of the caches' own, such as discovery | 168 | Not examined |
 
-So the caches' own requests are few, and we found none worth putting off. What they cost lies in [the replay's watches](replaying-side-by-side.md). At full size the renewals are up to 40,000 requests, which kube-apiserver would get without caches too.
+So the caches' own requests are few, and we found none worth putting off. At full size too, their cost lies in [the replay's watches](replaying-side-by-side.md). At full size the renewals are up to 40,000 requests, which kube-apiserver would get without caches too.
 
 **An administrator's slowest list** took 2.3 s in that run. Forwarded ones took up to 1 s at kube-apiserver, and a list is held for 0.5 s before that. But by reading, one was never forwarded once the cache had a kind's objects, however far behind it was.
 Since peers hand those over early, that is a likely cause of the 3.1 s in the row `capped`. It is now forwarded whenever a large kind is late. That gain was not measured, and the goal of 1 s cannot be met while a forwarded list takes as long.
