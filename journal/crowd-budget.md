@@ -72,6 +72,16 @@ The writes are 22%, and following the store 30%. It would be a second way to get
 
 ## What is left
 
-- A relist makes 4 to 6 handshakes a node in these runs, where a resume makes 2 to 3.5. We did not trace why. They and their dials are about a fifth of its cost, and the reason that dials still time out.
-- Beyond that, a relist's profile is flat: writes 14%, the feed, slices and the copy 25 to 33%, and opening watches and reading their events 17%.
-- The budget does not see the balancer's cores, except that it is smaller in a storm.
+The budget does not see the balancer's cores, except that it is smaller in a storm. And **the relist is not at its goal.** This is one of 1,000 real nodes on two cores at 5797f8f8, on a busy machine. It took 12.6 s.
+
+| Where its 21 core-seconds went | | Why it stays |
+| --- | --- | --- |
+| The feed, the slices and the copy | 6.7 | 1.6 of that is the kernel clearing new pages. Resting the copy cost more than it saved |
+| Handshakes | 4.3 | There are 4.9 for a node, against 2.1 in a resume. Each watch waits out its own backoff, so the two programs' ports are mixed, and finding kube-proxy's 4 among 21 takes guesses |
+| The kernel, for the threads that serve | 3.3 | They accept 22 dials and send 3.4 MB for each node |
+| Compressing | 1.1 | Shared blocks are already made once. The rest is each node's own pods, and the blocks that changes spoil |
+| Encrypting and copying | 0.7 | |
+| All else | 5.1 | No function has over 1% |
+
+With no fault the same caches took 0.8 cores, so about half of the relist's time goes on what they do anyway. Rendering for equal readers is under 1%, so sharing more of it would gain nothing.
+The goal needs 11 ms for a node. No spare handshake and no compression at all would leave 18. Closing a mixed address's dials without a search would save 2 ms, but fail the writes of the program that was not found.

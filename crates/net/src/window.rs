@@ -22,6 +22,7 @@ pub(crate) const HEADER: HeaderName = HeaderName::from_static("tidemark-more-dia
 const DIALS_PER_THREAD: usize = 1024;
 const LEAST_AND_MOST_DIALS: (usize, usize) = (2048, 8192);
 /// An older dial waits for a client that has stalled. If it counted, a few such clients could shut out all others.
+/// So it counts only as far as open files run short.
 const COUNTS_FOR: Duration = Duration::from_secs(2);
 const COHORT_PERIOD: Duration = Duration::from_millis(250);
 
@@ -80,21 +81,31 @@ impl Window {
     pub fn enter(&self) -> Member {
         let (mut cohorts, now) = (self.cohorts.lock(), Instant::now());
         if (cohorts.back()).is_none_or(|(began, _)| now - *began >= COHORT_PERIOD) {
-            cohorts.retain(|(began, _)| now - *began < COUNTS_FOR);
+            cohorts.retain(|(_, cohort)| cohort.others() > 0);
             cohorts.push_back((now, Member::default()));
         }
         cohorts.back().expect("one was just added").1.clone()
     }
 
     pub fn room_for(&self, asker: &Asker) -> Room {
+        self.room_within(CAPACITY.limit as isize - CAPACITY.open() as isize, asker)
+    }
+
+    fn room_within(&self, free_slots: isize, asker: &Asker) -> Room {
         asker.0.get_or_init(|| self.askers.clone());
-        let accepted: usize = (self.cohorts.lock().iter())
-            .filter(|(began, _)| began.elapsed() < COUNTS_FOR)
-            .map(|(_, cohort)| cohort.others())
-            .sum();
+        let (mut recent, mut old) = (0, 0);
+        for (began, cohort) in self.cohorts.lock().iter() {
+            match began.elapsed() < COUNTS_FOR {
+                true => recent += cohort.others(),
+                false => old += cohort.others(),
+            }
+        }
         let queues = Vec::from_iter(self.queues.lock().iter().filter_map(Weak::upgrade));
-        let taken = accepted + queues.iter().map(|it| it.length()).sum::<usize>();
-        let (free, askers) = (self.size as isize - taken as isize, self.askers.others());
+        let queued: usize = queues.iter().map(|it| it.length()).sum();
+        let (taken, askers) = (recent + queued, self.askers.others());
+        let most = self.size as isize - taken as isize;
+        // A port that is full of lasting connections still takes dials, to tell their clients so.
+        let free = (free_slots - queued as isize).clamp(most - old as isize, most);
         Room {
             // It is rounded up, so that any number of askers all get on.
             share: (free + askers as isize - 1).div_euclid(askers as isize),
@@ -107,7 +118,7 @@ impl Window {
 async fn askers_share_the_places_that_no_recent_dial_holds() {
     let (window, asker) = (Window::of_size(100), Asker::default());
     let room = || {
-        let Room { share, is_short } = window.room_for(&asker);
+        let Room { share, is_short } = window.room_within(1000, &asker);
         (share, is_short)
     };
     assert_eq!(room(), (100, false));
@@ -120,6 +131,8 @@ async fn askers_share_the_places_that_no_recent_dial_holds() {
     assert_eq!(room(), (40, true));
     tokio::time::sleep(COUNTS_FOR).await;
     assert_eq!(room(), (100, false), "stalled dials shut nobody out");
+    let shares = [70, 0].map(|free_slots| window.room_within(free_slots, &asker).share);
+    assert_eq!(shares, [70, 40], "unless they hold the last open files");
 }
 
 #[cfg(target_os = "linux")]

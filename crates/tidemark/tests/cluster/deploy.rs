@@ -3,7 +3,14 @@
 use std::io::Write;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::harness::*;
 
@@ -92,12 +99,18 @@ async fn in_front_of_kube_apiserver_no_port_goes_round_rbac() {
 
 /// Runs the file that we ship before the cluster's one cache. Returns its address, and a client of it.
 async fn start_balancer(cluster: &Cluster) -> (Process, String, Http) {
-    let (scheme, cache) = cluster.caches[0].url.split_once("://").unwrap();
+    let (_, cache) = cluster.caches[0].url.split_once("://").unwrap();
+    start_balancer_before(cluster, [cache; 3]).await
+}
+
+/// The same, for addresses that all lead to that cache.
+async fn start_balancer_before(cluster: &Cluster, caches: [&str; 3]) -> (Process, String, Http) {
+    let (scheme, _) = cluster.caches[0].url.split_once("://").unwrap();
     // The cache's certificate names this host.
     let listen = format!("{}:7690", cluster.caches[0].ip);
     let config = Command::new(format!("{DEPLOY}/../scripts/haproxy-config"))
         .arg(&listen)
-        .args([cache; 3])
+        .args(caches)
         .output();
     let file = cluster.path().join("haproxy.cfg");
     let socket = cluster.path().join("haproxy.sock");
@@ -196,6 +209,124 @@ async fn the_balancer_closes_the_connections_of_a_frozen_cache_and_takes_it_back
         client.try_get("/api/v1/pods").await.is_ok()
     })
     .await;
+}
+
+/// Passes connections on to `cache`, and counts the answers on those that ask for its life. With `stalls`, the
+/// first of those gets only one answer, as when a link keeps losing one of its packets.
+async fn relay_to(cache: &str, stalls: bool) -> (String, Arc<AtomicUsize>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (answers, may_stall) = (
+        Arc::<AtomicUsize>::default(),
+        Arc::new(AtomicBool::new(stalls)),
+    );
+    let (cache, counted) = (cache.to_owned(), answers.clone());
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let (cache, counted, may_stall) = (cache.clone(), counted.clone(), may_stall.clone());
+            tokio::spawn(async move {
+                let (mut server, mut bytes) = (TcpStream::connect(cache).await?, [0; 1024]);
+                client.peek(&mut bytes).await?;
+                while bytes.starts_with(b"HEAD /livez") {
+                    let length = client.read(&mut bytes).await?;
+                    server.write_all(&bytes[..length]).await?;
+                    let length = server.read(&mut bytes).await?;
+                    client.write_all(&bytes[..length]).await?;
+                    counted.fetch_add(1, Relaxed);
+                    if may_stall.swap(false, Relaxed) {
+                        std::future::pending::<()>().await;
+                    }
+                    client.peek(&mut bytes).await?;
+                }
+                tokio::io::copy_bidirectional(&mut client, &mut server).await
+            });
+        }
+    });
+    (address, answers)
+}
+
+#[tokio::test]
+async fn the_balancer_keeps_a_cache_although_one_connection_to_it_stalls() {
+    let cluster = Cluster::start(1, 1).await;
+    let (_, cache) = cluster.caches[0].url.split_once("://").unwrap();
+    let ((lossy, _), (sound, answers)) =
+        (relay_to(cache, true).await, relay_to(cache, false).await);
+    let _balancer = start_balancer_before(&cluster, [&lossy, &sound, &sound]).await;
+    // That takes over 4 s, even while the balancer asks more often at first.
+    until("many answers", async || answers.load(Relaxed) > 80).await;
+    let log = std::fs::read_to_string(cluster.path().join("haproxy.log")).unwrap();
+    assert!(!log.contains("does not answer"), "{log}");
+}
+
+/// Waits until the balancer allows each cache, under both its names, fewer connections than its file does.
+async fn until_paced(cluster: &Cluster) {
+    until("limits below the file's", async || {
+        let mut socket = UnixStream::connect(cluster.path().join("haproxy.sock")).unwrap();
+        socket.write_all(b"show stat\n").unwrap();
+        let table = std::io::read_to_string(socket).unwrap();
+        let limit_of = |row: &str| row.split(',').nth(6)?.parse::<u32>().ok();
+        let rows = (table.lines()).filter(|it| it.starts_with("caches,") && it.contains("cache-"));
+        let limits = Vec::from_iter(rows.filter_map(limit_of));
+        limits.len() == 6 && limits.iter().all(|it| *it < 14_000)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_balancer_allows_a_cache_only_as_many_dials_as_it_asks_for() {
+    let cluster = Cluster::builder().tls().start().await;
+    let (_haproxy, _, client) = start_balancer(&cluster).await;
+    until_paced(&cluster).await;
+    assert_eq!(client.try_get("/api/v1/pods").await.unwrap().status, 200);
+}
+
+/// Passes all checks. Unless it `is_stuck`, it asks for more dials, and answers each `hello` with one byte.
+async fn stand_in_for_cache(is_stuck: bool) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let more = if is_stuck { 0 } else { 100 };
+    let answer =
+        format!("HTTP/1.1 200 100%\r\ntidemark-more-dials: {more}\r\ncontent-length: 0\r\n\r\n");
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let answer = answer.clone();
+            tokio::spawn(async move {
+                let mut bytes = [0; 1024];
+                while let Ok(length @ 1..) = client.read(&mut bytes).await {
+                    let request = String::from_utf8_lossy(&bytes[..length]);
+                    if request.contains(" HTTP/1.") {
+                        _ = client.write_all(answer.as_bytes()).await;
+                    } else if request.ends_with("hello") && !is_stuck {
+                        _ = client.write_all(b"!").await;
+                    }
+                }
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn the_balancer_moves_waiting_dials_from_a_cache_that_takes_none_to_the_others() {
+    let cluster = Cluster::start(1, 1).await;
+    let caches = futures::future::join_all([true, false, false].map(stand_in_for_cache)).await;
+    let (_haproxy, listen, _) =
+        start_balancer_before(&cluster, [0, 1, 2].map(|it| &*caches[it])).await;
+    until_paced(&cluster).await;
+    let dial = async |number: u8| {
+        let socket = TcpSocket::new_v4()?;
+        socket.bind(([127, 254, 0, number], 0).into())?;
+        let mut stream = socket.connect(listen.parse().unwrap()).await?;
+        stream.write_all(b"hello").await?;
+        stream.read_u8().await
+    };
+    // A third of them draw the stuck cache, which keeps the few that it was given at once.
+    let dials = FuturesUnordered::from_iter((1..=90).map(dial));
+    let answered = dials
+        .filter(|it| std::future::ready(it.is_ok()))
+        .take(80)
+        .count();
+    assert_eq!(patiently("the answers", answered).await, 80);
 }
 
 #[tokio::test]
