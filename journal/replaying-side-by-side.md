@@ -52,7 +52,7 @@ A healthy kube-apiserver so gets few watches, and a quiet kind one. A watch that
 Each forgotten version costs a fetch, which is as much as 23 pods of [a list](listing-at-once.md). Before, a cache replayed all that was remembered, found it short, and only then turned to the state.
 
 - A replay is abandoned at its first refusals if they leave over 16,384 revisions before a full watch cache, or 25,600 changes before a restart. It was 30,000 and 51,200. These are about where the fetches take as long as a large fleet's relist, by estimate.
-- If the kind's rate says that this is likely, only one watch at each server is opened until it has been answered.
+- If the distance makes this likely, only one watch at each server is opened until one has been accepted.
 - The boundary is where a watcher would be within those limits. So one ancient client costs later ones nothing.
 - The list is no longer put off, and the note is not tried if the lost changes are those since the note. One cache lists, and the others take the state from it.
 
@@ -84,3 +84,11 @@ So the past no longer sets the time, but **the goal of 10 s was missed.** The la
 Beginning the replay before the kind is located would gain up to 1.5 s. Seven of the 37 watches were rivals that were outrun before they had opened, so a watch now gets at most one a second.
 
 After 60 s away the caches said 410 at 2.8 s. The one list then took 14.5 s, and the nodes were fresh after 23 s, and 40 at p99. That run was not valid, with a write p99 of 3.1 s.
+
+**Much of that was our own doing.** The six caches abandoned 17 replays, of up to 32 watches each, and kube-apiserver copied 14.9 million objects beside the list.
+
+| Cause | Now |
+| --- | --- |
+| A replay held back only for a second, and only if the kind's latest rate made a loss likely. The storm's leases halved that rate | It holds back until a watch is accepted, and goes by the distance in revisions |
+| The wish of a reader that had been told 410 started another replay, up to the new boundary | It starts none |
+| A giver that had lost the past still gave its few newest events. Each taker then asked again, and took the claim over | It refuses, and each taker asks kube-apiserver once, with no claim |

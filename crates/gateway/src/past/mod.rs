@@ -62,7 +62,7 @@ pub struct Replayer {
     pub is_urgent: Arc<dyn Fn(i64) -> bool + Send + Sync>,
     /// Whether the replay should be abandoned if the changes up to a revision are forgotten.
     pub is_useless_above: Arc<dyn Fn(i64) -> bool + Send + Sync>,
-    /// Whether that is expected. No second watch is then opened before the first has had its answer.
+    /// Whether that is expected. Each server then gets only one watch, until one has been accepted.
     pub is_doubtful: bool,
 }
 
@@ -82,7 +82,7 @@ impl Replayer {
     /// `max_bytes`. The store must have passed `through`.
     pub async fn replay(&self, after: i64, through: i64, max_bytes: usize) -> Replay {
         // A watch from revision 0 would begin with the present objects instead.
-        let mut schedule = Schedule::new(self, after.max(2), through, max_bytes, Instant::now());
+        let mut schedule = Schedule::new(self, after.max(2), through, max_bytes);
         let (sender, mut reports) = mpsc::unbounded_channel();
         let mut tasks = HashMap::new();
         let mut ticks = tokio::time::interval(TICK);

@@ -23,8 +23,6 @@ const FIRST_WATCHES: usize = 2;
 const WATCH_SECONDS: f64 = 0.5;
 /// A healthy server has opened a watch by then, and shown its speed.
 const TRIAL: Duration = Duration::from_millis(200);
-/// How long a doubtful replay waits to be refused.
-const DOUBT: Duration = Duration::from_secs(1);
 /// A rival costs its server as much as any watch, so it has to promise this many times the speed,
 /// on a way that would otherwise take this long.
 const RIVAL_SPEEDUP: f64 = 4.0;
@@ -69,7 +67,6 @@ pub struct Schedule<'a> {
     next: Option<Change>,
     is_unanswered: bool,
     abandoned_at: Option<i64>,
-    doubted_until: Instant,
 }
 
 #[derive(Clone)]
@@ -112,13 +109,7 @@ impl Watch {
 }
 
 impl<'a> Schedule<'a> {
-    pub fn new(
-        replayer: &'a Replayer,
-        after: i64,
-        through: i64,
-        max_bytes: usize,
-        now: Instant,
-    ) -> Self {
+    pub fn new(replayer: &'a Replayer, after: i64, through: i64, max_bytes: usize) -> Self {
         let untried = Server {
             speed: UNTRIED_SPEED,
             oldest: 0,
@@ -145,7 +136,6 @@ impl<'a> Schedule<'a> {
             next: None,
             is_unanswered: false,
             abandoned_at: None,
-            doubted_until: now + DOUBT * u32::from(replayer.is_doubtful),
         }
     }
 
@@ -271,7 +261,7 @@ impl<'a> Schedule<'a> {
             }
         }
         // Each accepted watch costs its server the whole distance, even if the replay is abandoned.
-        let is_doubted = now < self.doubted_until && self.sample.1 == 0;
+        let is_doubted = self.replayer.is_doubtful && self.sample.1 == 0;
         // Gaps that nobody reads come first, since the servers take only so many watches.
         for (leg, readers) in self.legs() {
             if readers.is_empty() {

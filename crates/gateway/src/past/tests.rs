@@ -377,7 +377,10 @@ async fn saturated_servers_get_their_watches_side_by_side() {
 
 #[tokio::test(start_paused = true)]
 async fn a_replay_that_cannot_reach_far_enough_is_abandoned_at_the_first_refusals() {
-    let (servers, began) = ([(); 3].map(|()| Full::new(50_000, 300)), Instant::now());
+    let (servers, began) = (
+        [300, 300, 1400].map(|opening| Full::new(50_000, opening)),
+        Instant::now(),
+    );
     let replayer = Replayer {
         is_useless_above: Arc::new(|floor| floor > 20_000),
         is_doubtful: true,
@@ -388,5 +391,5 @@ async fn a_replay_that_cannot_reach_far_enough_is_abandoned_at_the_first_refusal
     assert_eq!((replayed.floor, replayed.changes.len()), (HEAD, 0));
     assert_eq!(servers.map(|it| *it.watches.lock()), [1; 3]);
     assert!((50_000..52_000).contains(&replayed.abandoned_at.unwrap()));
-    assert!(began.elapsed() < Duration::from_millis(400));
+    assert!(began.elapsed() < Duration::from_millis(1500));
 }

@@ -87,6 +87,8 @@ struct Follower {
     offered: Option<(u64, bool)>,
     /// Cancelled once the past is lost, or needs so many fetches that it waits for the list.
     list_delay: CancellationToken,
+    /// Whether a past has been found [lost](Past::Lost).
+    has_lost_past: bool,
     /// Whether too much has been written since the note, and forgotten, for that to spare the list.
     is_note_outdated: bool,
     /// Where the history began.
@@ -284,6 +286,7 @@ pub async fn follow(
         comparisons,
         offered: None,
         list_delay,
+        has_lost_past: false,
         is_note_outdated: false,
         start,
         recalling: None,
@@ -546,6 +549,7 @@ impl Follower {
                 tracing::info!(resource, %below, "kube-apiserver has forgotten too many changes, so older watches list again");
                 self.matcher.limit_past(below, Expiry::SparingEtcd);
                 self.forgotten_below = self.forgotten_below.max(below);
+                self.has_lost_past = true;
                 self.is_note_outdated |= is_since_note;
                 // The watchers are about to ask for it.
                 self.list_delay.cancel();
@@ -674,6 +678,10 @@ impl Follower {
 
     fn look_back(&self, wanted: Revision) -> Option<BoxFuture<'static, Past>> {
         let (matcher, known) = (&self.matcher, self.matcher.past_floor());
+        // Its reader has been told so meanwhile, but the wish may have hidden others.
+        if wanted < matcher.lowest().min(self.forgotten_below) && self.has_lost_past {
+            return Some(std::future::ready(Past::Unanswered).boxed());
+        }
         let mut otherwise = None;
         if wanted < known && matcher.lowest() < known {
             if let Some(version_bytes) = self.gap_version_bytes {

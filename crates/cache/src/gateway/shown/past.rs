@@ -377,7 +377,9 @@ impl Sources {
         Replayer {
             is_urgent: Arc::new(is_urgent),
             is_useless_above: Arc::new(is_useless_above),
-            is_doubtful: events > (WATCH_CACHE_EVENTS + MAX_GAP_REVISIONS) as i64,
+            // Revisions count here, since a storm's leases make the kind look quieter than it was.
+            is_doubtful: events > CHEAP_REPLAY_EVENTS
+                && through.0 - wanted.0 > (WATCH_CACHE_EVENTS + MAX_GAP_REVISIONS) as i64,
             changes_per_revision: self.likely_events(SAMPLE_REVISIONS) as f64
                 / SAMPLE_REVISIONS as f64,
             ..Replayer::new(all.unwrap_or_else(|| vec![self.archive.clone()]))

@@ -9,6 +9,7 @@ use axum::body::Body;
 use futures::{StreamExt, stream};
 use http::{HeaderMap, Response};
 use tidemark_history::{KeyRange, Revision};
+use tidemark_kube::Expiry;
 use tidemark_mirror::source::Age;
 use tidemark_mirror::{Event, Snapshot, View};
 use tidemark_net::threads::run_pooled;
@@ -25,6 +26,8 @@ const LONGEST_REPLAY: Duration = Duration::from_secs(25);
 const LONGEST_LIST: Duration = Duration::from_secs(120);
 /// While a past is being fetched version by version, each answer gathers that for so long.
 const GATHERING: Duration = Duration::from_millis(200);
+/// After this refusal a taker asks kube-apiserver with no claim, since that will most likely refuse too.
+pub(super) const LOST: &str = "kube-apiserver has forgotten too much of that";
 const SICKNESS_CHECK: Duration = Duration::from_millis(100);
 
 /// See [`tidemark_gateway::Memory::give_to_peer`]. A cache that `is_sick` lets nobody wait for it.
@@ -58,6 +61,12 @@ pub async fn give(
         }
     }
     check_form(&shown, &form)?;
+    if let Part::Past { wanted, .. } = part {
+        let reach = *shown.reach.borrow();
+        let is_lost = (Revision(wanted) + 1..reach.floor).contains(&reach.lowest)
+            && reach.why_no_lower == Expiry::SparingEtcd;
+        ensure!(!is_lost, LOST);
+    }
     let giving = shown.mirror.begin_giving().await?;
     // A history passes no change of its form. So at a revision that the taker's history has too, both
     // have the same.

@@ -218,7 +218,10 @@ impl Peers {
                 };
                 self.read(address, response, taking).await
             };
-            match self.or_report(address, part, asking.await) {
+            let answer = asking.await;
+            let is_lost = (answer.as_ref()).is_err_and(|it| it.to_string().ends_with(give::LOST));
+            match self.or_report(address, part, answer) {
+                None if is_lost => break,
                 None => failed.push(address),
                 taken => return taken,
             }
