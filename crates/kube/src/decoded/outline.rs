@@ -72,6 +72,11 @@ impl Collection {
 }
 
 impl Decoded {
+    /// The [`outline`] of its value, which must have been decoded under `collection`.
+    pub fn outline(&self, collection: &Collection) -> Vec<u8> {
+        outline_of(collection, self)
+    }
+
     /// What decoding the value would give, if `outline` was made under the same definition, and fits
     /// a value of `length` bytes.
     pub fn from_outline(collection: &Collection, outline: &[u8], length: usize) -> Option<Self> {

@@ -266,6 +266,7 @@ impl Call {
             state.revision,
             state.range(&self.keys),
             self.known,
+            None,
         ) {
             self.send(Content::Piece(piece)).await?;
             threads::end_step().await;
@@ -305,7 +306,7 @@ impl Call {
         drop(view);
         let mut rest = events.iter().peekable();
         while rest.peek().is_some() {
-            let block = wire::next_block(&mut rest, Event::versions, self.known);
+            let block = wire::next_block(&mut rest, Event::versions, self.known, None);
             self.send(Content::Events(block)).await?;
             threads::end_step().await;
         }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use parking_lot::Mutex;
 use tidemark_history::{KeyRange, KnownBases, Revision};
+use tidemark_kube::Catalog;
 use tidemark_proto::tidemark::v1 as sent;
 use tokio::sync::OnceCell;
 
@@ -21,12 +22,16 @@ pub struct Share {
     pub attempt: Arc<Attempt>,
     /// The pages are of this history.
     pub(super) continuity: Continuity,
+    /// That at its beginning.
+    catalog: Arc<Catalog>,
     /// In the order of their arrival. `None` if the mirror shares nothing.
     pages: Option<Mutex<Vec<Arc<Page>>>>,
 }
 
 pub struct Page {
     piece: Piece,
+    /// What it was decoded under, unless that has changed during the copy.
+    catalog: Option<Arc<Catalog>>,
     /// Made once for all takers of this release.
     blocks: OnceCell<Vec<sent::Piece>>,
 }
@@ -38,6 +43,7 @@ impl Share {
         let share = Arc::new(Self {
             attempt,
             continuity: upstream.members.continuity(),
+            catalog: upstream.catalog(),
             pages: upstream.peer_port().map(|_| Mutex::default()),
         });
         *upstream.peers.share.lock() = Arc::downgrade(&share);
@@ -49,9 +55,17 @@ impl Share {
     pub fn add(&self, piece: &Piece) {
         if let Some(pages) = &self.pages {
             let is_awaited = self.attempt.ledger.borrow().has_starting_peers();
-            let blocks = OnceCell::new_with(is_awaited.then(|| blocks_of(piece)));
-            let piece = piece.clone();
-            pages.lock().push(Arc::new(Page { piece, blocks }));
+            let is_unchanged =
+                |it: &Arc<Catalog>| Arc::ptr_eq(it, &self.attempt.upstream.catalog());
+            let mut page = Page {
+                piece: piece.clone(),
+                catalog: Some(self.catalog.clone()).filter(is_unchanged),
+                blocks: OnceCell::new(),
+            };
+            if is_awaited {
+                page.blocks = page.make_blocks().into();
+            }
+            pages.lock().push(Arc::new(page));
         }
     }
 
@@ -101,23 +115,30 @@ impl Page {
         }
         let revision = oldest.max(*revision);
         if changes.is_empty() && known == KnownBases::ALL {
-            let make = async { blocks_of(&self.piece) };
+            let make = async { self.make_blocks() };
             let blocks = self.blocks.get_or_init(|| make).await.iter().cloned();
             let revision = revision.0;
             return Ok(blocks.map(|it| sent::Piece { revision, ..it }).collect());
         }
         let mut versions = BTreeMap::from_iter(records.iter().map(|it| (&it.key, Some(it))));
         versions.extend(changes.iter().map(|it| (&it.record.key, it.current())));
-        Ok(wire::pieces(keys, revision, versions.into_values().flatten(), known).collect())
+        Ok(wire::pieces(
+            keys,
+            revision,
+            versions.into_values().flatten(),
+            known,
+            None,
+        )
+        .collect())
     }
-}
 
-fn blocks_of(piece: &Piece) -> Vec<sent::Piece> {
-    wire::pieces(
-        &piece.keys,
-        piece.revision,
-        piece.records.iter(),
-        KnownBases::ALL,
-    )
-    .collect()
+    fn make_blocks(&self) -> Vec<sent::Piece> {
+        let Piece {
+            keys,
+            revision,
+            records,
+        } = &self.piece;
+        let catalog = self.catalog.as_deref();
+        wire::pieces(keys, *revision, records.iter(), KnownBases::ALL, catalog).collect()
+    }
 }
