@@ -59,11 +59,13 @@ impl Actor {
                 self.log
                     .failed(&query, since, key, self.scenario.compacts());
             }
+            // A later page may have gone to another cache, which is then the one to judge.
+            if let Err(setback) = &outcome {
+                self.suffer(setback).await;
+            }
             self.log.server = cache;
-            match outcome {
-                Ok(()) if version.is_empty() => self.log.succeed(start),
-                Ok(()) => {}
-                Err(setback) => self.suffer(&setback).await,
+            if outcome.is_ok() && version.is_empty() {
+                self.log.succeed(start);
             }
         }
     }
