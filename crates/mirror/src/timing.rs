@@ -49,6 +49,9 @@ pub const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
 pub const GREETING_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a member may stay silent about a revision that the store is known to have.
 pub const FEED_SILENCE: Duration = Duration::from_millis(300);
+/// A member of etcd that is as current as any other may be silent for longer, until its patience has
+/// doubled to this. In all that is two seconds.
+pub const CURRENT_MEMBER_SILENCE: Duration = Duration::from_millis(1_200);
 /// A member that does deliver gets this many times as long to reach that revision.
 pub const TRICKLE_FACTOR: u32 = 5;
 /// But while another member may be quicker, it gets no longer than this at first.

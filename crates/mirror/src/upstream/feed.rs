@@ -15,7 +15,7 @@ use tonic::transport::Channel;
 
 use super::catch_up::{catch_up, is_far_behind, is_too_far_behind};
 use super::lag::{Lag, Step};
-use super::members::{Member, ShutOut};
+use super::members::{Member, ShutOut, read_revision};
 use super::replaced::ReplacedVersions;
 use super::retry::{Failures, Patience, doubled};
 use super::watch::{Update, Watch, WatchOptions};
@@ -25,8 +25,8 @@ use crate::restores::Events;
 use crate::slices::{Decline, SliceStream};
 use crate::slices::{Route, Slices};
 use crate::timing::{
-    BULK_SILENCE, ETCD_PAST_SILENCE, FEED_SILENCE, HUGE_REVISION_PATIENCE, OPENING_ROUND_TRIPS,
-    RETRY_PAUSE, TRICKLE_FACTOR,
+    BULK_SILENCE, CURRENT_MEMBER_SILENCE, ETCD_PAST_SILENCE, FEED_SILENCE, HEDGE_DELAY,
+    HUGE_REVISION_PATIENCE, OPENING_ROUND_TRIPS, RETRY_PAUSE, TRICKLE_FACTOR,
 };
 use crate::upstream::Upstream;
 
@@ -180,6 +180,20 @@ impl Link {
                 for_witness: (upstream.restores.wants_events()).then(|| Events::of(&events)),
             }),
         }))
+    }
+}
+
+/// Whether `channel` answers a linearizable read about as soon as a probe is answered.
+async fn is_current(upstream: &Upstream, channel: &Channel) -> bool {
+    let began = Instant::now();
+    let outrun = async {
+        upstream.await_new_probe().await;
+        sleep(began.elapsed().max(HEDGE_DELAY)).await;
+    };
+    tokio::select! {
+        biased;
+        answer = read_revision(channel, upstream.keys()) => answer.is_ok(),
+        () = outrun => false,
     }
 }
 
@@ -357,6 +371,19 @@ impl Feed<'_> {
                 {
                     return Ok(Err(Compacted));
                 }
+                // etcd serves a watch that has fallen behind in bursts. A new one would be further behind,
+                // and reading its events holds up etcd's writes, which makes more watches fall behind.
+                Step::Leave { is_slow: false, .. }
+                    if matches!(link, Link::Watch(it) if it.options.is_etcd)
+                        && !is_hopeless
+                        && self.lag.patience <= CURRENT_MEMBER_SILENCE
+                        && let Some(channel) = &self.channel
+                        && is_current(self.upstream, channel).await =>
+                {
+                    tracing::debug!("the upstream member is current, and only its watch lags");
+                    self.lag.reopen();
+                    continue;
+                }
                 Step::Leave { owed, is_slow } => {
                     if is_slow && self.lag.has_alternative {
                         self.member.note_slowness();
@@ -364,7 +391,11 @@ impl Feed<'_> {
                     self.is_link_full |= matches!(link, Link::CatchUp(_))
                         && heard.elapsed() < FEED_SILENCE
                         && heard > began;
-                    tracing::info!(revision = owed.0, "the upstream member lags; moving on");
+                    tracing::info!(
+                        revision = owed.0,
+                        is_slow,
+                        "the upstream member lags; moving on"
+                    );
                     bail!("it did not reach revision {owed}");
                 }
             };
@@ -432,6 +463,15 @@ impl Feed<'_> {
         if (self.failures.count() == 1 || self.member.was_slow()) && members.at(next).was_slow() {
             let better = members.alternative_to(self.member);
             next = better.map_or(next, |it| it.position);
+        }
+        // Waiting for a dead member puts the feed further behind, and etcd pays for that.
+        if self.failures.count() == 1
+            && self.upstream.is_etcd(self.member)
+            && !members.at(next).is_usable()
+        {
+            let own = Some(self.member).filter(|it| it.is_usable());
+            let usable = members.alternative_to(self.member).map(|it| &**it).or(own);
+            next = usable.map_or(next, |it| it.position);
         }
         self.member = members.at(next);
     }

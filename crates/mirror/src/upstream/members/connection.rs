@@ -253,19 +253,27 @@ impl Connection {
             let mut client = BarrierClient::new(self.channel.clone());
             return client.probe(request).await.map(tonic::Response::into_inner);
         }
-        let request = RangeRequest {
-            key: absent_key(&self.keys),
-            count_only: true,
-            ..RangeRequest::default()
-        };
-        let answer = KvClient::new(self.channel.clone()).range(request).await?;
-        let header = answer.into_inner().header;
+        let header = read_revision(&self.channel, &self.keys).await?;
         Ok(ProbeResponse {
             header,
             quiet_after: header.map_or(0, |header| header.revision),
             ..ProbeResponse::default()
         })
     }
+}
+
+/// Makes a linearizable read that any etcd answers.
+pub async fn read_revision(
+    channel: &Channel,
+    keys: &KeyRange,
+) -> tonic::Result<Option<ResponseHeader>> {
+    let request = RangeRequest {
+        key: absent_key(keys),
+        count_only: true,
+        ..RangeRequest::default()
+    };
+    let answer = KvClient::new(channel.clone()).range(request).await?;
+    Ok(answer.into_inner().header)
 }
 
 /// Asks a server what it is. It answers at once.

@@ -198,7 +198,7 @@ impl Member {
     }
 
     /// Whether it is connected, and not known to be sick, failing or a stray.
-    pub(super) fn is_usable(&self) -> bool {
+    pub fn is_usable(&self) -> bool {
         self.is_well() && self.control.lock().is_some()
     }
 

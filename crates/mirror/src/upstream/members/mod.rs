@@ -32,7 +32,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
 pub use self::believed::{Server, ServerId};
-pub use self::connection::{greet, is_broken};
+pub use self::connection::{greet, is_broken, read_revision};
 pub use self::continuity::{Digest, pages_of};
 pub use self::followed::Followed;
 pub use self::member::{Answer, Member};

@@ -14,13 +14,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tidemark_history::Revision;
-use tidemark_proto::etcdserverpb::RangeRequest;
-use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tokio::time::Instant;
 use tonic::transport::Channel;
 
 use super::Members;
-use super::connection::{Connection, Run};
+use super::connection::{Connection, Run, read_revision};
 use super::continuity::{Verdict, compare_events, compare_quiet_end};
 use super::member::{Answer, Member};
 use super::trust::{Trusted, ask_runs};
@@ -28,7 +26,7 @@ use crate::Era;
 use crate::barrier::Probe;
 use crate::timing::VOUCH_TIMEOUT;
 use crate::upstream::watch::WatchOptions;
-use crate::upstream::{Patience, Upstream, absent_key};
+use crate::upstream::{Patience, Upstream};
 
 /// Members take longer to stop, start from other disks and elect a leader. A cache that was paused
 /// meanwhile may get an answer before it sees that its feed has ended.
@@ -162,14 +160,8 @@ impl Upstream {
             let (channel, mut serial) = self.dial(member, patience).await?;
             if self.is_etcd(member) {
                 // A member that lags cannot answer this, and the next probe shows which history it was in.
-                let request = RangeRequest {
-                    key: absent_key(self.keys()),
-                    count_only: true,
-                    ..RangeRequest::default()
-                };
-                let mut client = KvClient::new(channel.clone());
-                let answer = patience.wait(client.range(request)).await?.into_inner();
-                let header = answer.header.context("a response has no header")?;
+                let answer = patience.wait(read_revision(&channel, self.keys())).await?;
+                let header = answer.context("a response has no header")?;
                 // A balancer may lead the two connections to different members.
                 control = control.filter(|it| it.watches(header));
                 recent.lock().feed_term = Some(header.raft_term);
