@@ -187,6 +187,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [stock-clients](stock-clients.md) | Measuring real informers, and what tests with real servers found |
 | [ordinary-days](ordinary-days.md) | Measuring upgrades, lost machines and long outages, and the baselines of 0.7.0 and of kube-apiserver alone |
 | [lost-machines](lost-machines.md) | A second watch at another kube-apiserver carries a kind past a dead, frozen or slow one |
+| [keeping-etcd-busy](keeping-etcd-busy.md) | Why the shared copy took three times its limit, and why feeds left their members together |
 | [calm-days](calm-days.md) | What the caches cost with no fault, what was removed, and why they still cost more than they save |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The measurements of the first release |
 | [figures-of-0.2.0](figures-of-0.2.0.md) | The measurements of the second release |

@@ -60,3 +60,16 @@ That risk, 270 lines and up to 3 ms on the path of an event were too much for 7%
 
 - **The direct route has little to save at this size.** kube-apiserver's watchers cost it 0.1 to 0.2 cores, and three more watches of all keys cost etcd about as much. To break even, etcd must send each write once for all caches, and leases not at all.
 - **Each pod write wakes a cache twice, and is applied to two trees.** One history for both would remove perhaps a fifth. A half needs batches, which delay events.
+
+## Batches, tried later
+
+A later profile, with 700 pod writes a second, was as flat: the threads that serve had 36%, and those that follow 61%, of which the kernel and tokio had 18 points and both histories' own code about 6.
+We had the mirror rest after each batch unless a read waited. Three caches ran side by side at 1,000 writes a second, on six cores of a busy machine, for two spans of 10 s.
+
+| Rest | The threads that follow, ms a second | All threads |
+| --- | --- | --- |
+| None | 223, 227 | 316, 326 |
+| 3 ms | 220, 225 | 311, 322 |
+| 10 ms | 209, 211 | 307, 319 |
+
+That is 3% for 10 ms on every event, so it was dropped. It was one `sleep` at the end of `Ingest::apply`. Each event still wakes the connection's task, and costs as much again on its way from kube-apiserver.

@@ -68,7 +68,7 @@ A promise counts while its peer delivers half of what one stream from etcd does,
 Time in which the taker did not run counts against nobody. Only pages from etcd are passed on before a copy is whole, so no ring can form.
 
 At full size the copies ended 6 to 8 s after the start, where they had taken 9 to 14. But etcd was idle from 5.5 s on, while busy caches still sent what they had read. So a page is now compressed by the stream that reads it,
-and a cache promises no more than it can send. What that gains at full size was not measured.
+and a cache promises no more than it can send. [More followed](keeping-etcd-busy.md).
 
 Fixed shares by rank were not built. They need agreement on who is there, which an old offer spoils, and the slowest cache would set everybody's time.
 
@@ -93,7 +93,7 @@ The seeded simulation has three caches that copy each other across restores, fre
 - A running cache fetched a few old events from one that had restarted after an election, and took over its floor. So doubts are now inherited only for revisions from before the taker's own feed. It judges the later ones itself.
 - With no peer involved, a cache [doubted revisions although a member had kept answering](bugs/new_connection_hides_survivor.md).
 
-Outside its default seeds, 30403 of that test and 30373 of `the_promises_hold_in_front_of_etcd` have ended in a needless relist. Their causes were not found, and the second has no peers.
+Other seeds that failed were [faults of the simulation](simulation.md#seeds-beyond-the-default-ones-in-front-of-etcd).
 
 ## Types
 

@@ -201,3 +201,15 @@ These failures were the simulation's own:
 Once a lone member [waited 2.5 s longer](bugs/former_sole_voter_serves_alone.md) at its start, seed 564 failed. That member restarted as the faults ended, and the operator had 7 s left to grow the
 cluster to five. It chose a random machine for each step, most of which were no members yet, and was late by a fraction of a second. For a while it skipped its rest after asking such a machine, but that would hide a slower start.
 So it always rests again, and [seed 564 fails](bugs/loosened_checks.md#what-a-second-reader-found-weaker).
+
+## Seeds beyond the default ones, in front of etcd
+
+Four of about 2,000 runs of the three tests with etcd failed, in seeds from 30000 on.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 30373 | A cache's first write of the note met a broken connection. It took that for a refusal, and tried again only after 30 s. So there was no note after a restart of etcd, and it rightly doubted. The checker saw no reading without a note | The cache pauses only after a refusal. The checker counts such readings, by the term that the cache read last |
+| 30061, 30236 | A later page went to another cache, which had an excuse for its 410. The checker asked about the first cache | It asks about the one that refused |
+| 30270 | A member's disk failed before its first write, and then both others crashed. The store waits for `member disk-lost` there, which the simulated operator never ran | It does |
+
+The second showed once the excuse for inherited doubts was narrowed, from those of any cache to those of the caches that this one has asked. Seed 30403 had failed on an earlier commit, and no longer does. It was not traced.

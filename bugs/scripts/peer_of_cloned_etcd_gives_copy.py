@@ -54,7 +54,7 @@ def check(rig):
     [first] = etcd(rig)
     Kv(A).put(KEY, pod("p", "before"))
     threading.Thread(target=relay, daemon=True).start()
-    one = rig.cache(FULL, "--peers", "never" if os.environ.get("CONTROL") else "always")
+    one = rig.cache(FULL, "--peers", "never" if os.environ.get("CONTROL") else "always", "--log-level", "info,tidemark_mirror=debug")
     rig.spawn(FULL2, "cache", "--upstream", url(RELAY), "--peers", "always")
     rig.ready(FULL2)
     time.sleep(2)
@@ -70,6 +70,7 @@ def check(rig):
     for port in (FULL, FULL2):
         rig.ready(port)
     level()
+    taken_before = metric(FULL, "tidemark_cache_keys_from_peers_total")
     one.send_signal(signal.SIGSTOP)
     for port, node in ((A, "in-a"), (B, "in-b")):
         store = Kv(port)
@@ -86,11 +87,14 @@ def check(rig):
     status, body = get(FULL, "/api/v1/pods")
     need(status == 200, f"the list gave {status}")
     served = json.loads(body)["items"][0]["spec"]["nodeName"]
-    counts = [metric(FULL, f"tidemark_cache_{it}_total") for it in ("keys_from_peers", "wrong_peer_copies")]
-    print(f"revisions {head(A)} and {head(B)}; keys from peers and wrong copies: {counts}; cache 1 serves {served}")
-    return (
-        [] if served == "in-a" else [f"a consistent list at the cache of etcd A shows a pod on {served}, which only etcd B has ever held"]
-    )
+    taken = metric(FULL, "tidemark_cache_keys_from_peers_total") - taken_before
+    print(f"revisions {head(A)} and {head(B)}; cache 1 took {taken} keys from peers, and serves {served}")
+    # The later check of the copy would mend the list, so what was taken counts too.
+    if taken or served != "in-a":
+        return [f"the cache of etcd A took {taken} keys from that of etcd B, and shows a pod on {served}"]
+    was_refused = "not signed with the key of an offer in etcd" in (rig.dir / f"{FULL}.log").read_text()
+    need(was_refused or os.environ.get("CONTROL"), "the caches never met, or were kept apart by something else than their offers")
+    return []
 
 
 main(check)

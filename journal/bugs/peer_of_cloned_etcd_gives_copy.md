@@ -12,6 +12,8 @@ Status: fixed.
 
 **Test.** Those of that entry, and `bugs/scripts/peer_of_cloned_etcd_gives_copy.py`.
 
+The script first passed whenever the two caches happened not to meet. It now demands the refusal, and counts the keys taken.
+
 **Cost.** One write for each further copy.
 
 **What failed.** Nothing.

@@ -39,7 +39,7 @@ pub struct Machine {
     pub backups: Vec<MemoryDisk>,
     /// Whether the disk was tampered with, and no process has been ready since.
     is_suspect: bool,
-    has_been_ready: bool,
+    pub has_been_ready: bool,
     /// What the operator tells each of its processes, until one has served.
     pub order: Option<Order>,
     /// Whether its command line names only the founders of a cluster that is to grow.
@@ -259,6 +259,14 @@ impl Machine {
     pub fn fail_disk(&mut self, fault: DiskFault, restart_at: Duration) {
         self.disk.set_fault(Some(fault));
         (self.is_disk_failing, self.restart_at) = (true, restart_at);
+    }
+
+    /// Call once the store has served. If this member's disk failed before its first write, the others may
+    /// be waiting for that disk, and the operator has to say that nothing is left on it.
+    pub fn note_store_has_served(&mut self) {
+        if self.is_disk_failing && !self.has_been_ready {
+            self.order = Some(Order::DiskLost);
+        }
     }
 
     /// Ends every fault.

@@ -224,6 +224,10 @@ impl World {
         }
         self.network.deliver();
         self.clients.step(self.scenario.tick);
+        let stores = &mut self.machines[self.scenario.stores.clone()];
+        if stores.iter().any(|it| it.has_been_ready) {
+            stores.iter_mut().for_each(Machine::note_store_has_served);
+        }
         let stepped = self.machines.iter_mut().try_for_each(Machine::step);
         let outcome = match take_panic() {
             Some(panic) => Err(anyhow!("panic: at {:?}, {panic}", now())),
