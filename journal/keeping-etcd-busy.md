@@ -1,6 +1,6 @@
 # Keeping etcd busy during a shared copy
 
-**Result.** Four changes shorten [the copy that caches share](read-once.md), and one makes feeds stay with their member of etcd. They stand. Only the outlines have a figure of their own: they save a quarter of the caches' processor time for a copy.
+**Result.** With 20,000 nodes [the shared copy](read-once.md) took 6.3 s in one storm, where it had taken 7.5. The goal of 4 s is missed. etcd's links are now full for most of it. Outlines came later, and save a quarter of the caches' processor time for a copy. All changes stand.
 
 ## The problem
 
@@ -39,5 +39,10 @@ A feed now first makes a linearizable read on its own connection. If that is ans
 
 ## What is left
 
+That storm ran e709cc4d, with the first three changes, on other machines, whose hosts held back 26% of the caches' cores. Three caches were done at 6.3 to 6.6 s. The slow one, and two that lost half their cores, took from 7.5 to over 11.
+etcd sent 600 to 700 MB/s from 2 to 5.5 s, against 450 to 540 before. The caches read 1.2 copies between them.
+
+- No peer's page arrived before 1.8 s, probably because its dial waits among the fleet's. Until then the caches know nothing of each other's promises.
+- The first page came after 0.5 to 1.2 s.
 - A starting feed asks for each replaced version, which by arithmetic is 60 MB/s of etcd's links for six caches.
 - First touch of pages.

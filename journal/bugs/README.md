@@ -132,6 +132,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Wrong answer
 
 - [A lagging member of etcd vouches for a rollback of the others](lagging_member_vouches_for_rollback.md)
+- [A rollback during a cache's copy went unnoticed](copying_cache_misses_rollback.md)
+- [An older disk of a lone etcd went unnoticed during a cache's copy](copying_cache_misses_older_disk.md)
+- [A copy that waited for its feed kept a lost write](finished_copy_keeps_lost_write.md)
+- [A list from a cache that had not yet heard of a wrong copy was resumed at another](late_giver_list_is_resumed.md)
 - [A lagging member still vouched for a rollback that no replay showed](lagging_member_vouches_for_copied_write.md)
 - [A restart made a cache forget that it had served a peer's wrong copy](restart_forgets_wrong_peer_copy.md)
 - [A wrong value went from cache to cache](wrong_peer_value_stays.md)
@@ -481,6 +485,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [Restarting a wrong cache makes a cache behind it report a rollback](cured_cache_raises_rollback_alarm.md) (**open**)
 - [An old witness raises an alarm that the operator has settled](stale_witness_raises_settled_alarm.md) (**open**)
 - [A reload by `haproxy -sf` aborts the old balancer](reload_crashes_balancer.md) (**open**)
 - [After an upgrade, a tenant whose retired prefix had been deleted was refused](moved_tenant_is_refused_after_upgrade.md)

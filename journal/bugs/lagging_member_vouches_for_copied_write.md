@@ -20,10 +20,11 @@ Status: fixed.
 2. The check runs after an election, after the feed has left a member, and after 750 ms with no believed probe. Without an election, an answer from the feed's own member settles it. A feed that may still bring lost events is shut out first.
 3. With no events to compare, the member must have had the cache's revision at an earlier probe, or have had no event since one, or another run that had it must answer. Otherwise the whole state is compared, as after a restart of all of etcd.
 
-A page of a copy can hold a write that the feed never had, so a copy that was read across an election is [checked against etcd](../read-once.md#no-lost-history) afterwards.
+A page of a copy can hold a write that the feed never had, which [takes a rule of its own](finished_copy_keeps_lost_write.md).
 
 **Test.** `crates/tidemark/tests/cluster/lagging_etcd.rs`, `bugs/scripts/lagging_member_vouches_for_copied_write.py`, and the cases `compacted`, `distant` and `feed` of the first script.
 
 **Cost.** One read for each opening of the feed, which now also reopens after each election. A probe after a move of the feed may wait for one replay, about 100 ms.
+On a quiet etcd that is often compacted to its head, rule 3 compares whole states: a tester counted 28 times in 112 faults of single members, with three caches, and no relist.
 
 **What was rejected.** Comparing the state whenever no events are left would do so at every election on a quiet etcd. Shutting the feed out after every silence would keep it from ever opening on a starved one.

@@ -342,6 +342,15 @@ impl<I: Indexes> History<I> {
     /// Publishes, and makes every cursor too old that is in a group for which `is_ended` holds.
     /// Nothing may have been changed since the last publication.
     pub fn orphan(&mut self, is_ended: impl Fn(u64) -> bool) {
+        self.orphan_by_group(|group| group.is_some_and(&is_ended));
+    }
+
+    /// The same for every cursor, also those in no group.
+    pub fn orphan_all(&mut self) {
+        self.orphan_by_group(|_| true);
+    }
+
+    fn orphan_by_group(&mut self, is_ended: impl Fn(Option<u64>) -> bool) {
         assert!(self.touched.is_empty(), "there are unpublished changes");
         self.hub().publish_orphaning(self.draft.clone(), is_ended);
     }

@@ -260,11 +260,11 @@ impl<I: Indexes> Hub<I> {
     }
 
     /// Publishes a view with no new events, in which the cursors of some groups cannot go on.
-    pub fn publish_orphaning(&self, view: View<I>, is_ended: impl Fn(u64) -> bool) {
+    pub fn publish_orphaning(&self, view: View<I>, is_ended: impl Fn(Option<u64>) -> bool) {
         self.publish_after_marking(view, |registry, _, wakers| {
             for subscription in registry.all() {
                 let mut mailbox = subscription.mailbox.lock();
-                if mailbox.group.is_some_and(&is_ended) {
+                if is_ended(mailbox.group) {
                     mailbox.orphaned = true;
                     wakers.extend(mailbox.waker.take());
                 }

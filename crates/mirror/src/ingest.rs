@@ -216,6 +216,7 @@ impl<'a> Ingest<'a> {
             self.open(course).await;
         }
         let mut reach = self.mirror.reach.subscribe();
+        let mut wrong_until = self.upstream.restores.wrong_until();
         loop {
             self.copy = self.finish_refill();
             if self.copy.is_some() {
@@ -267,6 +268,12 @@ impl<'a> Ingest<'a> {
                         "another cache has found that its copy differs from etcd, and that may have come from this one; copying etcd, and watchers must list again"
                     );
                     return self.reject_copy(false).await;
+                }
+                // A watcher may have come from a cache that still served the wrong copy.
+                _ = wrong_until.changed(), if self.phase.is_serving() => {
+                    if *wrong_until.borrow() > self.start.revision.0 {
+                        self.history.orphan_all();
+                    }
                 }
                 _ = reach.changed() => {}
                 batch = self.feed.next() => if self.apply(batch).await.is_err() {

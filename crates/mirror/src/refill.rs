@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 
 use crate::barrier::Probed;
 use crate::index::Record;
-use crate::upstream::{Copy, Upstream, refill};
+use crate::upstream::{Copy, RollCall, Upstream, refill};
 
 /// The feed waits while the last changes are replayed over the copy, for about 2 µs each.
 const MAX_FINAL_CHANGES: usize = 2048;
@@ -27,10 +27,15 @@ pub struct Refill {
     working: JoinSet<Copy>,
     copy: Option<Copy>,
     rounds: usize,
+    upstream: Arc<Upstream>,
+    start: Revision,
+    /// In front of etcd, until it has been checked that the pages are of the feed's history.
+    roll_call: Option<RollCall>,
 }
 
 impl Refill {
     pub fn begin(upstream: &Arc<Upstream>, start: Probed) -> Self {
+        let roll_call = (upstream.is_etcd_itself()).then(|| upstream.members.roll_call());
         let mut working = JoinSet::new();
         working.spawn(refill(upstream.clone(), start));
         Self {
@@ -38,6 +43,9 @@ impl Refill {
             working,
             copy: None,
             rounds: 0,
+            upstream: upstream.clone(),
+            start: start.revision,
+            roll_call,
         }
     }
 
@@ -58,17 +66,33 @@ impl Refill {
     pub fn finish(&mut self, through: Revision) -> Option<Copy> {
         let mut copy = self.copy.take_if(|copy| copy.newest <= through)?;
         let changes = std::mem::take(&mut self.changes);
-        if changes.len() > MAX_FINAL_CHANGES && self.rounds < MAX_ROUNDS {
+        let roll_call = self.roll_call.take().filter(|_| copy.newest > self.start);
+        if roll_call.is_some() || (changes.len() > MAX_FINAL_CHANGES && self.rounds < MAX_ROUNDS) {
             self.rounds += 1;
-            self.working.spawn(threads::run_alone(async move {
+            let replaying = threads::run_alone(async move {
                 replay(&mut copy, changes);
                 copy
-            }));
+            });
+            let checking = check_pages(self.upstream.clone(), roll_call);
+            (self.working).spawn(async { futures::join!(replaying, checking).0 });
             return None;
         }
         replay(&mut copy, changes);
         copy.state.revision = through;
         Some(copy)
+    }
+}
+
+/// Call once the feed has passed every page. It has the copy begun again if a page may hold a write that
+/// etcd has lost since, and that the feed never had.
+async fn check_pages(upstream: Arc<Upstream>, roll_call: Option<RollCall>) {
+    let Some(roll_call) = roll_call else {
+        return;
+    };
+    upstream.await_new_probe().await;
+    if roll_call.may_have_lost_writes(&upstream).await {
+        tracing::warn!("etcd has had the chance to lose writes during the copy; copying again");
+        upstream.members.recent.lock().is_doubted = true;
     }
 }
 

@@ -170,6 +170,9 @@ impl Machine {
             etcd_log: self.etcd_log,
             steering: Default::default(),
             order: self.stray_until.map(|_| Order::Found).or(self.order),
+            repeats_order: self.order == Some(Order::DiskLost)
+                && !self.has_been_ready
+                && self.stray_until.is_none(),
         };
         let disk = self
             .scenario

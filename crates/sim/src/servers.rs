@@ -66,6 +66,8 @@ pub struct Boot {
     pub steering: Steering,
     /// What the operator tells this process.
     pub order: Option<Order>,
+    /// Whether the operator gives it again. A member that finds a trace of its first start takes it for done at first.
+    pub repeats_order: bool,
 }
 
 /// What a member shows of itself, so that faults can be aimed.
@@ -125,7 +127,14 @@ impl Boot {
         let local = (routes.clone()).layer(axum::Extension(Peer::detached(Caller::anonymous())));
         if let Some(order) = self.order.map(Into::into) {
             let mut member = OperatorClient::new(local.clone());
-            tokio::spawn(async move { member.give_order(OrderRequest { order }).await });
+            let (repeats, signs) = (self.repeats_order, self.signs.clone());
+            tokio::spawn(async move {
+                _ = member.give_order(OrderRequest { order }).await;
+                while repeats && !signs.has_been_ready.load(Relaxed) {
+                    sleep(Duration::from_secs(1)).await;
+                    _ = member.give_order(OrderRequest { order }).await;
+                }
+            });
         }
         if scenario.emphasis.forks() {
             _ = self.signs.routes.set(local);

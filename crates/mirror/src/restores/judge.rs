@@ -59,6 +59,10 @@ pub struct Note {
     /// that ran before it may have given that copy, or taken over its clients.
     #[serde(default)]
     pub wrong_copy: i64,
+    /// Those caches may have served it up to just before this, since each hears of it in its own time. Unlike
+    /// the floor, this holds for running caches too.
+    #[serde(default)]
+    pub wrong_until: i64,
 }
 
 /// What one run of one server has answered to a linearizable read, to `Status`, and to another such read.
@@ -206,6 +210,8 @@ pub struct Judge {
     witnessed_on_connecting: i64,
     /// As in [`Note::wrong_copy`].
     wrong_copy: i64,
+    /// As in [`Note::wrong_until`].
+    wrong_until: i64,
 }
 
 impl Judge {
@@ -243,12 +249,18 @@ impl Judge {
     /// Notes that some cache has served a wrong copy at the revisions before `end`.
     pub fn saw_wrong_copy(&mut self, end: i64) {
         self.wrong_copy = self.wrong_copy.max(end);
-        self.raise_floor(self.wrong_copy);
+        self.saw_wrong_until(self.wrong_copy);
     }
 
-    /// Refuses the revisions before `floor`, and has the note tell caches that start later.
-    pub fn raise_floor(&mut self, floor: i64) {
-        self.doubts.floor = self.doubts.floor.max(floor);
+    /// See [`Note::wrong_until`].
+    pub fn wrong_until(&self) -> i64 {
+        self.wrong_until
+    }
+
+    /// Refuses the revisions before `end`, and has the note tell the other caches.
+    pub fn saw_wrong_until(&mut self, end: i64) {
+        self.wrong_until = self.wrong_until.max(end);
+        self.doubts.floor = self.doubts.floor.max(self.wrong_until);
     }
 
     /// Notes up to which revision the next reading's server has the history that the cache holds.
@@ -271,7 +283,7 @@ impl Judge {
     pub fn saw_store(&mut self, cluster_id: u64, revision: i64) {
         self.saw(revision);
         (self.verdict, self.doubts) = (Verdict::Trusted, Doubts::default());
-        self.wrong_copy = 0;
+        (self.wrong_copy, self.wrong_until) = (0, 0);
         self.mark = Some(Mark {
             cluster_id,
             raft_index: 0,
@@ -325,6 +337,7 @@ impl Judge {
         };
         self.update_doubts(reading, sound, is_restored);
         self.saw_wrong_copy(sound.map_or(0, |it| it.wrong_copy));
+        self.saw_wrong_until(sound.map_or(0, |it| it.wrong_until));
         self.saw_wrong_copy(reading.recalled.map_or(0, |it| it.wrong_copy));
         self.saw(reading.mark.revision);
         self.saw(reading.note.map_or(0, |it| it.highest));
@@ -422,6 +435,7 @@ impl Judge {
                 && !reading.is_note_too_old
                 && (it.is_reused, it.floor, it.unwitnessed) == (is_reused, floor, unwitnessed)
                 && (it.term, it.wrong_copy) == (term, self.wrong_copy)
+                && it.wrong_until == self.wrong_until
                 && it.processes.include(processes)
                 && reading.mark.revision - it.mark.revision < RENEWAL_REVISIONS
         });
@@ -436,6 +450,7 @@ impl Judge {
             processes,
             term,
             wrong_copy: self.wrong_copy,
+            wrong_until: self.wrong_until,
         })
     }
 }

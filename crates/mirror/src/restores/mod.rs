@@ -34,6 +34,8 @@ use crate::upstream::{Answer, Members, Server, ServerId, Upstream, absent_key, i
 
 /// How soon a cache hears of an acceptance, or of a restore that only another cache could notice.
 const READING_INTERVAL: Duration = Duration::from_secs(1);
+/// By then a cache that reads the note has heard what was written there, or has ended.
+const HEARING_TIME: Duration = Duration::from_millis(2500);
 /// The pause between readings while requests are waiting for one.
 const UNCHECKED_PAUSE: Duration = Duration::from_millis(50);
 /// Each refused write takes an entry of etcd's log, and a line of its own log.
@@ -56,6 +58,8 @@ pub(crate) struct Restores {
     doubts: RwLock<Doubts>,
     /// See [`Note::wrong_copy`].
     wrong_copy: watch::Sender<i64>,
+    /// See [`Note::wrong_until`].
+    wrong_until: watch::Sender<i64>,
     /// Brings the next reading forward, and with it the write of the note.
     reading_wanted: Notify,
     keeper: Keeper,
@@ -96,6 +100,11 @@ struct State {
     inherited: Doubts,
     /// What was taken before this era is gone.
     inheriting_era: Era,
+    /// When it refuses the revisions so far once more, after it has found a wrong copy. The giver may have
+    /// served that a moment longer, and ended before it could say so.
+    all_have_heard: Option<Instant>,
+    /// See [`Members::blind_losses`].
+    blind_losses: u64,
 }
 
 /// etcd's processes are read again when any of this changes.
@@ -151,6 +160,7 @@ impl Restores {
             verdict: watch::Sender::default(),
             doubts: RwLock::default(),
             wrong_copy: watch::Sender::default(),
+            wrong_until: watch::Sender::default(),
             reading_wanted: Notify::new(),
             keeper: Keeper::default(),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
@@ -177,8 +187,11 @@ impl Restores {
     pub async fn refuse_served(&self, era: Era, through: Revision, has_found: bool) {
         self.change(|state| match has_found {
             _ if era < state.inheriting_era => {}
-            true => state.judge.saw_wrong_copy(through.0 + 1),
-            false => state.judge.raise_floor(through.0 + 1),
+            true => {
+                state.judge.saw_wrong_copy(through.0 + 1);
+                state.all_have_heard = Some(Instant::now() + HEARING_TIME);
+            }
+            false => state.judge.saw_wrong_until(through.0 + 1),
         });
         self.reading_wanted.notify_one();
         self.keeper.save().await;
@@ -189,6 +202,11 @@ impl Restores {
         let mut latest = self.wrong_copy.subscribe();
         let known = *latest.borrow();
         async move { _ = latest.wait_for(|it| *it != known && *it > start.0).await }
+    }
+
+    /// It changes whenever a wrong copy turns out to have been served for longer.
+    pub fn wrong_until(&self) -> watch::Receiver<i64> {
+        self.wrong_until.subscribe()
     }
 
     pub fn has_seen_restore(&self) -> bool {
@@ -248,7 +266,7 @@ impl Restores {
             });
         }
         let server = members.believed_server().expect("one has just answered");
-        if self.change(|state| state.meet(&server, probe, answer))
+        if self.change(|state| state.meet(upstream, &server, probe, answer))
             && let Some(mut taken) = self.read(members, &server).await
             // A comparison that takes longer is left to `keep_reading`.
             && let Ok(Ok(())) = timeout(PROBE_TIMEOUT, taken.recall(upstream, &server)).await
@@ -453,8 +471,12 @@ impl Restores {
         let mut state = self.state.lock();
         let result = change(&mut state);
         *self.doubts.write() = state.judge.doubts().joined(state.inherited);
-        let wrong_copy = state.judge.wrong_copy();
-        (self.wrong_copy).send_if_modified(|it| std::mem::replace(it, wrong_copy) != wrong_copy);
+        for (known, now) in [
+            (&self.wrong_copy, state.judge.wrong_copy()),
+            (&self.wrong_until, state.judge.wrong_until()),
+        ] {
+            known.send_if_modified(|it| std::mem::replace(it, now) != now);
+        }
         let verdict = match state.unchecked {
             Some(_) => Verdict::Unchecked,
             None => state.judge.verdict(),
@@ -478,7 +500,15 @@ fn is_passing(failure: &tonic::Status) -> bool {
 
 impl State {
     /// Notes what a probe has shown, and says whether its server is new and has to be read first.
-    fn meet(&mut self, server: &Server, probe: Probe, answer: &Answer) -> bool {
+    fn meet(
+        &mut self,
+        upstream: &Upstream,
+        server: &Server,
+        probe: Probe,
+        answer: &Answer,
+    ) -> bool {
+        let blind_losses = upstream.members.blind_losses();
+        let is_blind = std::mem::replace(&mut self.blind_losses, blind_losses) != blind_losses;
         // Otherwise that revision may be the new history's own.
         if self.unchecked.is_none() {
             self.judge.saw(probe.known.0);
@@ -494,6 +524,13 @@ impl State {
             if server.has_lost_writes(probe) {
                 self.judge.saw_lost_writes();
             }
+        } else if is_blind && !answer.is_cache {
+            // Nothing has shown that etcd still has what the cache has served, so it asks as after a restart.
+            (self.round, self.unchecked) = (self.round + 1, None);
+            self.judged.clear();
+            self.judge.witness(0);
+            let witness = self.present_witness(&upstream.settings.prefix);
+            self.earlier_witnesses.extend(witness);
         }
         self.unchecked != Some(server.id) && !self.judged.contains(&server.id)
     }
@@ -511,7 +548,12 @@ impl State {
 
     /// What the file should hold now, unless it has to stay as it is.
     fn witness(&self, prefix: &str) -> Option<Witness> {
-        (self.keeps_witness && self.earlier_witnesses.is_empty()).then_some(Witness {
+        let is_due = self.keeps_witness && self.earlier_witnesses.is_empty();
+        self.present_witness(prefix).filter(|_| is_due)
+    }
+
+    fn present_witness(&self, prefix: &str) -> Option<Witness> {
+        Some(Witness {
             root: self.root,
             prefix: prefix.to_owned(),
             memory: self.judge.memory()?,
@@ -563,6 +605,13 @@ impl State {
         let was = self.judge.verdict();
         let acceptances = |judge: &Judge| judge.memory().map(|it| it.acceptances);
         let accepted_before = acceptances(&self.judge);
+        if self
+            .all_have_heard
+            .take_if(|at| *at <= Instant::now())
+            .is_some()
+        {
+            self.judge.saw_wrong_until(reading.mark.revision + 1);
+        }
         let note = self.judge.judge(reading);
         if acceptances(&self.judge) > accepted_before {
             self.inherited = Doubts::default();

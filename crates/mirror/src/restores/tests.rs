@@ -433,4 +433,11 @@ fn every_cache_hears_of_a_wrong_copy_from_the_note_or_from_its_own_witness() {
     etcd.judged_by(&mut running);
     assert_eq!((running.wrong_copy(), running.doubts().floor), (end, end));
     assert_eq!((etcd.revision, etcd.floor_of_new_cache()), (end, end));
+
+    // The other has served it for longer, before it heard.
+    etcd.write(5);
+    running.saw_wrong_until(end + 6);
+    etcd.judged_by(&mut running);
+    etcd.judged_by(&mut finder);
+    assert_eq!((finder.wrong_copy(), finder.doubts().floor), (end, end + 6));
 }

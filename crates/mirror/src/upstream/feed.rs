@@ -371,20 +371,27 @@ impl Feed<'_> {
                 {
                     return Ok(Err(Compacted));
                 }
-                // etcd serves a watch that has fallen behind in bursts. A new one would be further behind,
-                // and reading its events holds up etcd's writes, which makes more watches fall behind.
-                Step::Leave { is_slow: false, .. }
-                    if matches!(link, Link::Watch(it) if it.options.is_etcd)
-                        && !is_hopeless
-                        && self.lag.patience <= CURRENT_MEMBER_SILENCE
-                        && let Some(channel) = &self.channel
-                        && is_current(self.upstream, channel).await =>
-                {
-                    tracing::debug!("the upstream member is current, and only its watch lags");
-                    self.lag.reopen();
-                    continue;
-                }
                 Step::Leave { owed, is_slow } => {
+                    // etcd serves a watch that has fallen behind in bursts. A new one would be further behind,
+                    // and reading its events holds up etcd's writes, which makes more watches fall behind.
+                    let may_stay = !(is_slow || is_hopeless)
+                        && matches!(link, Link::Watch(it) if it.options.is_etcd)
+                        && self.lag.patience <= CURRENT_MEMBER_SILENCE;
+                    if let Some(channel) = self.channel.as_ref().filter(|_| may_stay) {
+                        self.lag.reopen();
+                        tokio::select! {
+                            biased;
+                            next = link.next(self.upstream) => match next? {
+                                Some(outcome) => return Ok(outcome),
+                                None => continue,
+                            },
+                            is_current = is_current(self.upstream, channel) => if is_current {
+                                continue;
+                            },
+                            // This very watch may be what keeps etcd from answering either.
+                            () = sleep(CURRENT_MEMBER_SILENCE) => {}
+                        }
+                    }
                     if is_slow && self.lag.has_alternative {
                         self.member.note_slowness();
                     }

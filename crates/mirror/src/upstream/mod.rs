@@ -28,7 +28,7 @@ pub use backfill::{Backfill, Found, Past};
 pub use etcd_past::{MAX_GAP_DISTANCE, MAX_REVISIONS, PastReader};
 pub use feed::{Batch, Compacted};
 pub use intake::intake;
-pub use members::{Answer, Followed, Members, Server, ServerId, is_broken};
+pub use members::{Answer, Followed, Members, RollCall, Server, ServerId, is_broken};
 pub use old_states::OldStates;
 pub use past_sizes::PastSizes;
 pub use peers::{PeerPort, SHARING_PATH, audit_copy, keep_offered};

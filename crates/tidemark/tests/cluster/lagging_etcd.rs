@@ -25,7 +25,10 @@ struct Member {
     lags: Arc<AtomicBool>,
     /// Servers with the same id have only one vote.
     hides_id: bool,
-    refuses_feeds: bool,
+    refuses_feeds: Arc<AtomicBool>,
+    /// While this is set, a request for a page of the copy is never answered.
+    holds_pages: Arc<AtomicBool>,
+    pages_asked_for: Arc<AtomicUsize>,
     feeds_asked_for: Arc<AtomicUsize>,
 }
 
@@ -58,7 +61,13 @@ impl Member {
             return Status::cancelled("").into_http();
         };
         let range = RangeRequest::decode(framed.get(5..).unwrap_or_default()).unwrap();
-        if !range.serializable && self.lags.load(SeqCst) {
+        let is_page = range.key.starts_with(b"/registry/")
+            && range.limit > 1
+            && !range.keys_only
+            && range.revision == 0;
+        self.pages_asked_for.fetch_add(is_page.into(), SeqCst);
+        let is_held = is_page && self.holds_pages.load(SeqCst);
+        if is_held || (!range.serializable && self.lags.load(SeqCst)) {
             std::future::pending::<()>().await;
         }
         match store.try_range(range).await {
@@ -86,7 +95,7 @@ impl Member {
                 let requests = frames.filter_map(|_| async { None });
                 Body::new(StreamBody::new(message.chain(requests)))
             });
-        } else if !is_sentinel && self.refuses_feeds {
+        } else if !is_sentinel && self.refuses_feeds.load(SeqCst) {
             return Status::unavailable("").into_http();
         }
         let frames = futures::stream::iter(first).chain(frames);
@@ -101,7 +110,38 @@ async fn start_cache(cluster: &mut Cluster, members: &[&Member]) {
     for member in members {
         urls.push(member.start(cluster).await);
     }
-    cluster.add_cache(&urls.join(","), &[]).start();
+    let arguments = ["--log-level", "info,tidemark_mirror=debug"];
+    cluster.add_cache(&urls.join(","), &arguments).start();
+}
+
+async fn put(disk: &Node, name: &str) -> i64 {
+    let value = pod(name, "n1").to_string();
+    disk.etcd().put_eventually(&pod_key(name), &value).await
+}
+
+async fn back_up(disk: &Node) -> tempfile::TempDir {
+    disk.stop().await;
+    let backup = disk.copy_disk();
+    disk.start();
+    disk.ready().await;
+    backup
+}
+
+/// Starts the store from `backup`, which reaches the same term again, and writes until it is past `last`.
+async fn roll_back(disk: &Node, backup: &tempfile::TempDir, last: i64) {
+    disk.stop().await;
+    disk.restore_disk(backup);
+    disk.start();
+    disk.ready().await;
+    while put(disk, "new").await < last + 10 {}
+}
+
+async fn assert_lost_is_not_listed(cache: &Node) {
+    let list = eventually("a list", async || {
+        Some(cache.http().get(PODS).await).filter(|it| it.status == 200)
+    });
+    let list = list.await.text();
+    assert!(!list.contains("lost"), "{list}");
 }
 
 /// Why the cache's latest events cannot show the loss.
@@ -115,17 +155,10 @@ async fn assert_noticed(lost_write: LostWrite) {
     let mut cluster = Cluster::start(1, 0).await;
     let (disk, store) = (&cluster.stores[0], cluster.stores[0].etcd());
     store.put_pod("kept", "n1").await;
-    disk.stop().await;
-    let backup = disk.copy_disk();
-    disk.start();
-    disk.ready().await;
-    let put = async |name: &str| {
-        let value = pod(name, "n1").to_string();
-        store.put_eventually(&pod_key(name), &value).await
-    };
+    let backup = back_up(disk).await;
     let is_copied = lost_write == LostWrite::CameWithTheCopy;
     if is_copied {
-        put("lost").await;
+        put(disk, "lost").await;
     }
     let (first, third) = (Member::default(), Member::lagging(is_copied));
     let second = Member {
@@ -137,29 +170,19 @@ async fn assert_noticed(lost_write: LostWrite) {
     let (disk, cache) = (&cluster.stores[0], &cluster.caches[0]);
     if !is_copied {
         third.lags.store(true, SeqCst);
-        put("lost").await;
+        put(disk, "lost").await;
     }
     let last = store.put_eventually("/other", "").await;
     assert_eq!(cache.http().names(PODS).await, ["kept", "lost"]);
 
     cache.pause();
-    disk.stop().await;
-    disk.restore_disk(&backup);
-    // The older disk reaches the same term again.
-    disk.start();
-    disk.ready().await;
-    while put("new").await < last + 10 {}
+    roll_back(disk, &backup, last).await;
     if !is_copied {
         store.compact(last).await;
     }
     third.lags.store(false, SeqCst);
     cache.resume();
-
-    let list = eventually("a list", async || {
-        Some(cache.http().get(PODS).await).filter(|it| it.status == 200)
-    });
-    let list = list.await.text();
-    assert!(!list.contains("lost"), "{list}");
+    assert_lost_is_not_listed(cache).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -177,7 +200,7 @@ async fn the_feed_never_opens_at_a_member_that_may_lack_what_the_cache_holds() {
     let mut cluster = Cluster::start(1, 0).await;
     cluster.stores[0].etcd().put_pod("kept", "n1").await;
     let [sound, lagging] = [(); 2].map(|()| Member {
-        refuses_feeds: true,
+        refuses_feeds: Arc::new(true.into()),
         ..Member::default()
     });
     start_cache(&mut cluster, &[&sound, &lagging]).await;
@@ -191,4 +214,59 @@ async fn the_feed_never_opens_at_a_member_that_may_lack_what_the_cache_holds() {
         asked(&lagging)
     };
     assert_eq!(moves(1).await, moves(2).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_with_a_write_that_was_lost_before_the_feed_had_it_is_never_served() {
+    let mut cluster = Cluster::start(1, 0).await;
+    put(&cluster.stores[0], "kept").await;
+    let backup = back_up(&cluster.stores[0]).await;
+    let member = Member::lagging(false);
+    member.holds_pages.store(true, SeqCst);
+    member.refuses_feeds.store(true, SeqCst);
+    start_cache(&mut cluster, &[&member]).await;
+    let (disk, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    until("a page", async || member.pages_asked_for.load(SeqCst) > 0).await;
+    let last = put(disk, "lost").await;
+    member.holds_pages.store(false, SeqCst);
+    until("the last page", async || {
+        cache.log().contains("the copy has all its keys")
+    })
+    .await;
+
+    cache.pause();
+    roll_back(disk, &backup, last).await;
+    // The survivor would have moved the term on.
+    back_up(disk).await;
+    member.refuses_feeds.store(false, SeqCst);
+    cache.resume();
+    assert_lost_is_not_listed(cache).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_during_a_restarted_caches_copy_is_compared_with_its_witness() {
+    let mut cluster = Cluster::start(1, 0).await;
+    put(&cluster.stores[0], "kept").await;
+    let member = Member::default();
+    start_cache(&mut cluster, &[&member]).await;
+    cluster.ready().await;
+    let (disk, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    let backup = back_up(disk).await;
+    let last = put(disk, "lost").await;
+    cache.reached(last).await;
+    cache.stop().await;
+    member.holds_pages.store(true, SeqCst);
+    let pages_before = member.pages_asked_for.load(SeqCst);
+    cache.start();
+    until("a page", async || {
+        member.pages_asked_for.load(SeqCst) > pages_before
+    })
+    .await;
+
+    cache.pause();
+    roll_back(disk, &backup, last).await;
+    member.holds_pages.store(false, SeqCst);
+    cache.resume();
+    let is_refusing = async || cache.metric("tidemark_cache_revisions_refused").await == 1.0;
+    until("the verdict", is_refusing).await;
 }

@@ -40,6 +40,7 @@ pub use self::origin::EtcdGuard;
 use self::probing::Believed;
 use self::recent::RecentEvents;
 pub use self::recent::ShutOut;
+pub use self::rollback::RollCall;
 pub use self::trust::Continuity;
 use self::trust::{Candidate, Vouched};
 use super::Patience;
@@ -86,6 +87,10 @@ pub struct Members {
     doubts: AtomicU64,
     /// See [`Continuity`].
     losses: AtomicU64,
+    /// See [`Members::blind_losses`].
+    blind_losses: AtomicU64,
+    /// Counts the answers that have followed an election or a silence.
+    interruptions: AtomicU64,
     /// How long the last few probes took that were believed.
     round_trips: Mutex<[Duration; 4]>,
     pub sources: Mutex<Sources>,
@@ -127,6 +132,8 @@ impl Members {
             being_compared: Mutex::default(),
             doubts: 0.into(),
             losses: 0.into(),
+            blind_losses: 0.into(),
+            interruptions: 0.into(),
             round_trips: Mutex::default(),
             recent: Mutex::default(),
             sources: Mutex::new(Sources::new(urls.len())),

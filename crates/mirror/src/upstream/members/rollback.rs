@@ -10,9 +10,11 @@
 //!    the whole state is compared.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::future::join_all;
 use tidemark_history::Revision;
 use tokio::time::Instant;
 use tonic::transport::Channel;
@@ -31,8 +33,8 @@ use crate::upstream::{Patience, Upstream};
 /// Members take longer to stop, start from other disks and elect a leader. A cache that was paused
 /// meanwhile may get an answer before it sees that its feed has ended.
 const LONGEST_SILENCE: Duration = Duration::from_millis(750);
-/// How long the feed's member then gets to show that it still runs, which spares the replay.
-const FEED_MEMBER_PATIENCE: Duration = Duration::from_millis(200);
+/// How long a member then gets to show that it still runs, or that it does not.
+const SURVIVOR_PATIENCE: Duration = Duration::from_millis(200);
 
 /// When an answer was known to come from the mirror's history.
 #[derive(Clone, Copy)]
@@ -57,11 +59,50 @@ impl Checked {
     }
 }
 
+/// The members of etcd as a copy begins. Its pages can hold writes that the feed has not had yet, which no
+/// replay covers.
+#[derive(Clone)]
+pub struct RollCall {
+    interruptions: u64,
+    term: Option<u64>,
+    connections: Vec<Arc<Connection>>,
+}
+
+impl RollCall {
+    /// Whether etcd may have lost writes between then and the latest probe. That takes an interruption, and
+    /// in it an election or the restart of a member. A busy etcd has only the first.
+    pub async fn may_have_lost_writes(&self, upstream: &Upstream) -> bool {
+        let (members, probe) = (&upstream.members, upstream.proof.trial_probe());
+        if members.interruptions.load(SeqCst) == self.interruptions {
+            return false;
+        }
+        let asking = (self.connections.iter()).map(|it| {
+            ask_runs(
+                [(it.clone(), Run::of(&it.greeted))],
+                probe,
+                SURVIVOR_PATIENCE,
+            )
+        });
+        members.term() != self.term || join_all(asking).await.contains(&Trusted::AreGone)
+    }
+}
+
 impl Members {
     /// The Raft term in the answer that was believed last.
-    pub fn term(&self) -> Option<u64> {
+    fn term(&self) -> Option<u64> {
         let believed = self.believed.lock().clone()?;
         believed.connection.checked.lock().map(|it| it.term)
+    }
+
+    pub fn roll_call(&self) -> RollCall {
+        let connections = self.all.iter().filter_map(|it| it.control.lock().clone());
+        RollCall {
+            interruptions: self.interruptions.load(SeqCst),
+            term: self.term(),
+            connections: connections
+                .filter(|it| !it.is_known_to_be_broken())
+                .collect(),
+        }
     }
 
     /// Whether a member of a cluster that has kept running still has the mirror's latest events. It is
@@ -84,6 +125,7 @@ impl Members {
         let is_covered = !follows_silence
             && latest
                 .is_some_and(|it| it.term == answer.term && it.feeds_left >= answer.feeds_left);
+        (self.interruptions).fetch_add((follows_silence || follows_election).into(), SeqCst);
         let is_this = |it: &Arc<Connection>| it.serial == connection.serial;
         let feed_member = self.recent.lock().feed_member.clone();
         let with_run = |it: Arc<Connection>| (it.clone(), Run::of(&it.greeted));
@@ -94,7 +136,7 @@ impl Members {
             return Ok(Verdict::Same);
         } else if follows_silence {
             let runs = feed_member.clone().map(with_run);
-            match ask_runs(runs, probe, FEED_MEMBER_PATIENCE).await {
+            match ask_runs(runs, probe, SURVIVOR_PATIENCE).await {
                 Trusted::Vouch => return Ok(Verdict::Same),
                 Trusted::AreGone => self.recent.lock().shut_out_feed(|_| feed_member.is_some()),
                 // What it has sent has been read by now.

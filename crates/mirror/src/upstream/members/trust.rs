@@ -116,6 +116,11 @@ impl Members {
         self.doubts.load(SeqCst)
     }
 
+    /// How many of those times it had no events to compare either. It then knows no more than after a restart.
+    pub fn blind_losses(&self) -> u64 {
+        self.blind_losses.load(SeqCst)
+    }
+
     pub fn continuity(&self) -> Continuity {
         Continuity {
             era: self.vouched.borrow().era,
@@ -443,7 +448,11 @@ impl Members {
                 );
                 compare_state(connection, &self.keys, view.head.clone()).await?
             }
-            _ => Verdict::Unknown,
+            of_events => {
+                let is_blind = of_events == Verdict::Unknown && trusted != Trusted::Vouch;
+                self.blind_losses.fetch_add(is_blind.into(), SeqCst);
+                Verdict::Unknown
+            }
         };
         Ok((verdict, is_whole))
     }

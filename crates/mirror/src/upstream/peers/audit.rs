@@ -1,4 +1,4 @@
-//! Checks a copy against etcd, if it has come from other caches or was read across an election.
+//! Checks a copy that has come from other caches against etcd.
 //!
 //! A restart cures a cache whose copy has gone wrong. It would not, if the cache took the same fault
 //! back from another. So all that another cache has held is compared, values too. Of a page that one has

@@ -225,9 +225,14 @@ impl Call {
                 };
                 return self.send(Content::Whole(whole)).await;
             }
-            if let Some(latest) = self.mirror.upstream.peers.share.lock().upgrade()
+            let latest = self.mirror.upstream.peers.share.lock().upgrade();
+            if let Some(latest) = latest
                 && share.as_ref().is_none_or(|it| !Arc::ptr_eq(it, &latest))
             {
+                // The taker answers only for the time since its own copy began.
+                if (latest.roll_call.may_have_lost_writes(&self.mirror.upstream)).await {
+                    return Err(NotProvided::because("its pages may hold lost writes"));
+                }
                 (share, sent) = (Some(latest), 0);
             }
             let Some(share) =

@@ -15,13 +15,15 @@ use tokio::sync::OnceCell;
 
 use super::wire;
 use crate::index::View;
-use crate::upstream::members::Continuity;
+use crate::upstream::members::{Continuity, RollCall};
 use crate::upstream::refill::{Attempt, Piece};
 
 pub struct Share {
     pub attempt: Arc<Attempt>,
     /// The pages are of this history.
     pub(super) continuity: Continuity,
+    /// Unless etcd has lost writes since this.
+    pub(super) roll_call: RollCall,
     /// That at its beginning.
     catalog: Arc<Catalog>,
     /// In the order of their arrival. `None` if the mirror shares nothing.
@@ -43,6 +45,7 @@ impl Share {
         let share = Arc::new(Self {
             attempt,
             continuity: upstream.members.continuity(),
+            roll_call: upstream.members.roll_call(),
             catalog: upstream.catalog(),
             pages: upstream.peer_port().map(|_| Mutex::default()),
         });

@@ -45,7 +45,7 @@ pub struct Copy {
     pub state: Snapshot,
     pub index: Index,
     pub newest: Revision,
-    /// `None` if it needs no check.
+    /// `None` if none of it has come from other caches.
     pub unchecked: Option<Unchecked>,
     /// Other caches are given this until the copy is published.
     _share: Arc<Share>,
@@ -70,7 +70,6 @@ async fn attempt_copy(
     start: Probed,
     may_use_peers: bool,
 ) -> Result<Copy, NotProvided> {
-    let term = upstream.members.term();
     let attempt = Arc::new(Attempt {
         upstream: upstream.clone(),
         start,
@@ -103,24 +102,11 @@ async fn attempt_copy(
     tracing::debug!("the copy has all its keys");
     let (catalog, parts) = (upstream.catalog(), parts.await);
     let assembling = threads::run_alone(async move { assemble(catalog, parts, share) });
-    let (copy, accepted, has_new_term) =
-        futures::join!(assembling, taking.accept(), has_left_term(upstream, term));
-    let mut unchecked = accepted?;
-    // A page may hold a write that was lost before the feed had it, and only the feed's events are compared.
-    if has_new_term {
-        let with_values = vec![upstream.keys().clone()];
-        unchecked = Some(Unchecked { with_values });
-    }
-    Ok(Copy { unchecked, ..copy })
-}
-
-/// Whether upstream is etcd, and has held an election since `term`.
-async fn has_left_term(upstream: &Upstream, term: Option<u64>) -> bool {
-    if !upstream.is_etcd_itself() {
-        return false;
-    }
-    upstream.await_new_probe().await;
-    upstream.members.term() != term
+    let (copy, accepted) = futures::join!(assembling, taking.accept());
+    Ok(Copy {
+        unchecked: accepted?,
+        ..copy
+    })
 }
 
 fn assemble(catalog: Arc<Catalog>, mut parts: Vec<Part>, share: Arc<Share>) -> Copy {
