@@ -93,7 +93,7 @@ The seeded simulation has three caches that copy each other across restores, fre
 - A running cache fetched a few old events from one that had restarted after an election, and took over its floor. So doubts are now inherited only for revisions from before the taker's own feed. It judges the later ones itself.
 - With no peer involved, a cache [doubted revisions although a member had kept answering](bugs/new_connection_hides_survivor.md).
 
-Other seeds that failed were [faults of the simulation](simulation.md#seeds-beyond-the-default-ones-in-front-of-etcd).
+Other seeds that failed are [traced](simulation.md#seeds-beyond-the-default-ones-in-front-of-etcd).
 
 ## Types
 

@@ -210,6 +210,6 @@ Four of about 2,000 runs of the three tests with etcd failed, in seeds from 3000
 | --- | --- | --- |
 | 30373 | A cache's first write of the note met a broken connection. It took that for a refusal, and tried again only after 30 s. So there was no note after a restart of etcd, and it rightly doubted. The checker saw no reading without a note | The cache pauses only after a refusal. The checker counts such readings, by the term that the cache read last |
 | 30061, 30236 | A later page went to another cache, which had an excuse for its 410. The checker asked about the first cache | It asks about the one that refused |
-| 30270 | A member's disk failed before its first write, and then both others crashed. The store waits for `member disk-lost` there, which the simulated operator never ran | It does |
+| 30270 | A member's disk failed before its first write, and then both others crashed. The store waits for `member disk-lost` there, which the simulated operator never ran. With it, the member [ignored the order](bugs/emptied_member_ignores_disk_lost.md) | Both are mended |
 
 The second showed once the excuse for inherited doubts was narrowed, from those of any cache to those of the caches that this one has asked. Seed 30403 had failed on an earlier commit, and no longer does. It was not traced.

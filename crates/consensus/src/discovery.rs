@@ -15,6 +15,8 @@ const NOT_FOUNDED: &str = "the data directory is empty, and no other member in -
 /// and one of them has the order to.
 pub async fn discover(shared: &Shared) -> Identity {
     let config = &shared.config;
+    // It may just have dropped a first identity. With those members, an order would pass for carried out.
+    (shared.status).send_if_modified(|it| !std::mem::take(&mut it.members).is_empty());
     if config.members.len() > 1 {
         shared.set_phase(Phase::Waiting(
             "the data directory is empty; asking the other members".to_owned(),

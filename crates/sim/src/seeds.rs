@@ -129,6 +129,10 @@ fn the_promises_hold_with_followers_in_reserve() {
 fn the_promises_hold_while_caches_copy_each_other() {
     let test = "the_promises_hold_while_caches_copy_each_other";
     check_seeds(test, Emphasis::Peers, PEER_SEEDS);
+    // Here a member that had dropped its first identity once ignored `member disk-lost`.
+    if seeds_from_environment().is_none() {
+        check_seeds(test, Emphasis::Peers, 30_270..30_271);
+    }
 }
 
 /// What so many seeds must reach, or else the test has stopped testing it.
