@@ -71,5 +71,5 @@ And while the store is silent, a kind asks kube-apiserver nothing. None of the t
 So the caches' own requests are few, and we found none worth putting off. At full size too, their cost lies in [the replay's watches](replaying-side-by-side.md). At full size the renewals are up to 40,000 requests, which kube-apiserver would get without caches too.
 
 **An administrator's slowest list** took 2.3 s in that run. Forwarded ones took up to 1 s at kube-apiserver, and a list is held for 0.5 s before that. But by reading, one was never forwarded once the cache had a kind's objects, however far behind it was.
-Since peers hand those over early, that is a likely cause of the 3.1 s in the row `capped`. It is now forwarded whenever a large kind is late. That gain was not measured, and the goal of 1 s cannot be met while a forwarded list takes as long.
+Since peers hand those over early, that is a likely cause of the 3.1 s in the row `capped`. It is now forwarded whenever a large kind is late. One more such run, with other changes too, shows no clear gain: the slowest took 2.0 s, and the median 0.67 s against 0.13. The goal of 1 s cannot be met while a forwarded list takes as long.
 The write p99 of that row was not traced.
