@@ -21,7 +21,7 @@ local CONNECTION_LIFETIME_MS = 5000
 local TIMEOUT_SECONDS = 12
 -- Linux repeats a dial ever more slowly, so a machine that returns is found sooner by a new one.
 local REDIAL_TIMEOUT_SECONDS = 1
--- An answer that takes this much longer than the quickest has met a full link, with dials that the cache has yet to see.
+-- An answer that takes this much longer than the quickest has met a full link, which holds further dials.
 local FULL_LINK_MS = 100
 local FULL_LINK_DIVISOR = 2
 -- This often, a cache loses part of its queue if that is so much longer than it would be among all caches.
@@ -103,6 +103,9 @@ local function keep_asking(cache, socket)
         if not is_first then
             await_turn(cache)
             start_waiting(cache)
+        elseif cache.is_unheard and not cache.is_silent then
+            -- But after a reload, no other question would ever be put to a cache that is already frozen.
+            start_waiting(cache)
         end
         local asked = now_ms()
         local has_answered, share = ask(socket)
@@ -110,7 +113,7 @@ local function keep_asking(cache, socket)
         if not has_answered then
             return core.msleep(REDIAL_MS)
         end
-        cache.has_answered, cache.is_silent = true, false
+        cache.has_answered, cache.is_silent, cache.is_unheard = true, false, false
         set_listening(cache, true)
         -- At the first answer, the cache may have yet to hear from the other balancers that share it.
         if not (is_first and share) then
@@ -277,7 +280,10 @@ end
 
 core.register_init(function()
     for name, server in pairs(core.backends.listening.servers) do
-        local cache = { server = server, limits = {}, lowered = {}, kept_part = 1, listening_since = 0, last_turn = 0, usual_more = 0 }
+        local cache = {
+            server = server, limits = {}, lowered = {},
+            kept_part = 1, listening_since = 0, last_turn = 0, usual_more = 0, is_unheard = true,
+        }
         for _, server_name in ipairs({ name, "starting-" .. name }) do
             local carrier = core.backends.caches.servers[server_name]
             cache.limits[carrier] = carrier:get_maxconn()

@@ -34,7 +34,7 @@ With `maxconn` lowered by hand to about 7,700 above the lasting connections, the
 
 | Change | How it works |
 | --- | --- |
-| **A window** (`net/src/window.rs`) | A port wants 1,024 dials for each core between their arrival and their first request. Its answer to the balancer's `/livez` says how many places are free, divided among those who ask. `haproxy.lua` sets `maxconn` to its present connections plus that, every 50 ms while dials wait |
+| **A window** (`net/src/window.rs`) | A port wants 1,024 dials for each core between their TLS hello and their first request. Its answer to the balancer's `/livez` says how many places are free, divided among those who ask. `haproxy.lua` sets `maxconn` to its present connections plus that, every 50 ms while dials wait |
 | **A backlog elsewhere is an overload** (`net/src/dials/replies.rs`) | That is so while half of the window is taken, or while 32 addresses of a storm each owe a reply for 100 ms. The rules for closing then apply as if the cache's own cores were short |
 | An overdue handshake frees one more, not all | In an overload its client is probably only slow |
 | A lone dial is sought at the ends of the ports | A program with one watch dials by its own timer, before or after the others |

@@ -17,6 +17,7 @@ use crate::preface::Sniffed;
 use crate::socket::{Io, Socket};
 use crate::threads::{self, run_handshake};
 use crate::tls::Tls;
+use crate::window::Window;
 
 /// What one port needs for that.
 pub(crate) struct Greeter {
@@ -25,6 +26,7 @@ pub(crate) struct Greeter {
     pub is_open: bool,
     pub balancers: Vec<Network>,
     pub dials: Arc<Dials>,
+    pub window: Window,
 }
 
 /// A connection whose client has begun to speak HTTP.
@@ -82,7 +84,7 @@ impl Greeter {
         // It joins the queue here, or the backlog would lie unseen among the other threads' tasks.
         // A connection over the limit has no time to wait, and may be another member's.
         let mut ticket = (!is_over_limit).then(|| self.dials.arrive(origin, dial));
-        let port = self.clone();
+        let (port, _place) = (self.clone(), self.window.enter(origin));
         run_handshake(async move {
             if let Some(ticket) = &mut ticket
                 && !gets_turn(ticket, &socket).await

@@ -34,7 +34,7 @@ use crate::recheck::{Credentials, reset_untrusted, while_trusted};
 use crate::socket::{Io, Socket};
 use crate::upgrade::{Lent, Takeover};
 use crate::web_pages::{Names, refuse_foreign_pages};
-use crate::window::{self, Asker, Member, Window};
+use crate::window::{self, Asker, Window};
 use crate::{
     BoxError, Caller, CoarseClock, Connection, Limits, Listener, Peer, State, Steering, inherited,
     refusal,
@@ -124,8 +124,8 @@ pub async fn serve(
             is_open: listener.is_open,
             balancers: listener.balancers,
             dials,
+            window: Window::new(threads),
         }),
-        window: Arc::new(Window::new(threads)),
         clock: CoarseClock::default(),
         limits: listener.limits,
         steering: steering.clone(),
@@ -133,12 +133,12 @@ pub async fn serve(
 
     for (nth, queue) in listener.queues.into_iter().chain(further).enumerate() {
         let queue = Arc::new(queue.register(nth, &listener.limits)?);
-        port.window.include(&queue);
+        port.greeter.window.include(&queue);
         let (port, tracker) = (port.clone(), connections.clone());
         connections.spawn(stop.clone().run_until_cancelled_owned(async move {
             loop {
                 let accepted = accept::next(&queue, &port.greeter.dials).await;
-                tracker.spawn(port.clone().run(accepted, port.window.enter()));
+                tracker.spawn(port.clone().run(accepted));
             }
         }));
     }
@@ -188,18 +188,17 @@ impl Drop for CutOff {
 struct Port<S> {
     service: S,
     greeter: Arc<Greeter>,
-    window: Arc<Window>,
     clock: CoarseClock,
     limits: Limits,
     steering: Steering,
 }
 
 impl<S: Service> Port<S> {
-    async fn run(self: Arc<Self>, accepted: Accepted, in_window: Member) {
+    async fn run(self: Arc<Self>, accepted: Accepted) {
         let address = accepted.address;
         let connection = Connection::new(Some(address));
         let _registered = self.steering.register(&connection);
-        let conversation = self.converse(accepted, in_window, connection.clone());
+        let conversation = self.converse(accepted, connection.clone());
         let outcome = connection.run(conversation).await;
         if let Err(error) = outcome {
             tracing::debug!(%address, error = format!("{error:#}"), "connection ended");
@@ -209,7 +208,6 @@ impl<S: Service> Port<S> {
     async fn converse(
         self: Arc<Self>,
         accepted: Accepted,
-        in_window: Member,
         connection: Connection,
     ) -> anyhow::Result<()> {
         let Accepted {
@@ -229,7 +227,6 @@ impl<S: Service> Port<S> {
         let Some((speaking, client)) = greeting.await.context("no request in time")?? else {
             return Ok(());
         };
-        drop(in_window);
         slot.assign(&client.caller);
         let peer = Peer {
             caller: client.caller,
@@ -289,7 +286,7 @@ impl<S: Service> Port<S> {
 
     /// Adds to an answer how many more dials its asker may pass on.
     fn offer_room(&self, asker: &Asker, responding: Responding) -> Responding {
-        let room = self.window.room_for(asker);
+        let room = self.greeter.window.room_for(asker);
         if room.is_short {
             self.greeter.dials.note_held_back();
         }

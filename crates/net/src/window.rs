@@ -4,7 +4,7 @@
 //! needed handshakes wait behind them. In a balancer's queue they cost nothing, and an address's dials stay
 //! together. `deploy/haproxy.lua` reads the answer. See journal/pacing-dials.md.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::accept::RegisteredQueue;
 use crate::capacity::CAPACITY;
+use crate::dials::Origin;
 
 /// In an answer to `HEAD /livez`: by how many the asker may raise its connections, or should lower them.
 pub(crate) const HEADER: HeaderName = HeaderName::from_static("tidemark-more-dials");
@@ -25,14 +26,23 @@ const LEAST_AND_MOST_DIALS: (usize, usize) = (2048, 8192);
 /// So it counts only as far as open files run short.
 const COUNTS_FOR: Duration = Duration::from_secs(2);
 const COHORT_PERIOD: Duration = Duration::from_millis(250);
+/// No more of an address's dials count in one period, so one address cannot take half of the window.
+const MOST_OF_AN_ADDRESS: usize = 96;
 
-/// The connections that one port wants between their arrival and their first request.
+/// The connections that one port wants between their TLS hello and their first request.
 pub(crate) struct Window {
     size: usize,
-    /// When each cohort of connections began. A cohort's members hold clones of its [`Member`].
-    cohorts: Mutex<VecDeque<(Instant, Member)>>,
+    cohorts: Mutex<Cohorts>,
     queues: Mutex<Vec<Weak<RegisteredQueue>>>,
     askers: Member,
+}
+
+#[derive(Default)]
+struct Cohorts {
+    /// When each began. Its dials hold clones of its [`Member`].
+    all: VecDeque<(Instant, Member)>,
+    /// How many of the latest one's came from each address.
+    latest: HashMap<Origin, usize>,
 }
 
 /// It is counted for as long as it is held.
@@ -77,14 +87,18 @@ impl Window {
         self.queues.lock().push(Arc::downgrade(queue));
     }
 
-    /// Counts a connection that has just been accepted.
-    pub fn enter(&self) -> Member {
-        let (mut cohorts, now) = (self.cohorts.lock(), Instant::now());
-        if (cohorts.back()).is_none_or(|(began, _)| now - *began >= COHORT_PERIOD) {
-            cohorts.retain(|(_, cohort)| cohort.others() > 0);
-            cohorts.push_back((now, Member::default()));
+    /// Counts a dial that has sent its hello, unless its address has had its share.
+    pub fn enter(&self, origin: Origin) -> Option<Member> {
+        let (Cohorts { all, latest }, now) = (&mut *self.cohorts.lock(), Instant::now());
+        if (all.back()).is_none_or(|(began, _)| now - *began >= COHORT_PERIOD) {
+            all.retain(|(_, cohort)| cohort.others() > 0);
+            all.push_back((now, Member::default()));
+            *latest = HashMap::new();
         }
-        cohorts.back().expect("one was just added").1.clone()
+        let count = latest.entry(origin).or_default();
+        *count += 1;
+        let (_, cohort) = all.back().expect("one was just added");
+        (*count <= MOST_OF_AN_ADDRESS).then(|| cohort.clone())
     }
 
     pub fn room_for(&self, asker: &Asker) -> Room {
@@ -94,7 +108,7 @@ impl Window {
     fn room_within(&self, free_slots: isize, asker: &Asker) -> Room {
         asker.0.get_or_init(|| self.askers.clone());
         let (mut recent, mut old) = (0, 0);
-        for (began, cohort) in self.cohorts.lock().iter() {
+        for (began, cohort) in &self.cohorts.lock().all {
             match began.elapsed() < COUNTS_FOR {
                 true => recent += cohort.others(),
                 false => old += cohort.others(),
@@ -114,6 +128,22 @@ impl Window {
     }
 }
 
+#[cfg(test)]
+fn origin(number: u8) -> Origin {
+    let (peer, client) = ([10, 0, 0, 10].into(), Some([10, 1, 0, number].into()));
+    Origin { peer, client }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_address_cannot_make_the_smallest_window_short() {
+    let (window, mut stalled) = (Window::of_size(LEAST_AND_MOST_DIALS.0), Vec::new());
+    for _ in 0..100 {
+        stalled.extend((0..200).map(|_| window.enter(origin(1))));
+        assert!(!window.room_within(100_000, &Asker::default()).is_short);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn askers_share_the_places_that_no_recent_dial_holds() {
     let (window, asker) = (Window::of_size(100), Asker::default());
@@ -122,7 +152,7 @@ async fn askers_share_the_places_that_no_recent_dial_holds() {
         (share, is_short)
     };
     assert_eq!(room(), (100, false));
-    let mut dials = Vec::from_iter((0..120).map(|_| window.enter()));
+    let mut dials = Vec::from_iter((0..120).map(|it| window.enter(origin(it))));
     assert_eq!(room(), (-20, true));
     dials.truncate(60);
     let other = Asker::default();
