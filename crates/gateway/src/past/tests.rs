@@ -393,3 +393,14 @@ async fn a_replay_that_cannot_reach_far_enough_is_abandoned_at_the_first_refusal
     assert!((50_000..52_000).contains(&replayed.abandoned_at.unwrap()));
     assert!(began.elapsed() < Duration::from_millis(1500));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_followed_server_takes_over_from_one_that_shows_nothing() {
+    let replayer = Replayer {
+        changes_per_revision: 1.0,
+        ..Replayer::new(vec![Full::new(0, 50), Arc::new(Saying(|_| None))])
+    };
+    let replayed = replayer.replay(10_000, HEAD, usize::MAX).await;
+    let revisions = replayed.changes.iter().map(|it| it.version.revision);
+    assert!(revisions.eq(10_001..=HEAD) && !replayed.is_unanswered);
+}
