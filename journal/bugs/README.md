@@ -918,6 +918,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Smaller
 
+- [A hopeless resume waits for its 410 until its cache has taken a peer's whole past](hopeless_resume_waits_for_peers_past.md) (**open**)
 - [A member that was added under another's second URL kept breaking that one's streams](second_url_steals_members_stream.md)
 - [An edge that had made room for a slice refused it anyway](edge_with_room_refuses_slice.md)
 - [An anonymous write could get 502 where kube-apiserver had answered 403](goaway_loses_early_answer.md)
