@@ -37,6 +37,8 @@ When a machine died at full size, etcd's writes later stalled for up to 20 s, an
 
 A feed now first makes a linearizable read on its own connection. If that is answered about as soon as a new probe, the member is as good as any, and gets up to 2 s. A feed also no longer moves to a member that is known to be down.
 
+With three members that were all stopped for 0.6 s about every second, under bursts of writes, two caches of each build ran side by side. In three runs the feeds moved 18 times before, and twice after.
+
 ## What is left
 
 That storm ran e709cc4d, with the first three changes, on other machines, whose hosts held back 26% of the caches' cores. Three caches were done at 6.3 to 6.6 s. The slow one, and two that lost half their cores, took from 7.5 to over 11.

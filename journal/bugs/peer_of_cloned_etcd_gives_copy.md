@@ -12,7 +12,7 @@ Status: fixed.
 
 **Test.** Those of that entry, and `bugs/scripts/peer_of_cloned_etcd_gives_copy.py`.
 
-The script first passed whenever the two caches happened not to meet. It now demands the refusal, and counts the keys taken.
+The script shows the fault in 3 runs of 3 on 96a2569b, before the fix. But the later check of values, or a clone at a lower revision, could have let it pass without the fix. So it now counts the keys taken, and demands the refusal.
 
 **Cost.** One write for each further copy.
 
