@@ -1,6 +1,6 @@
 # Cutting over, and installing
 
-**Result.** `tidemark balancer config --percent` sends a share of the nodes to the caches, and `tidemark balancer drain` closes the old workers' connections node by node. In the test, 100 stock informers went to 30%, 100% and 0 with no relist.
+**Result.** `tidemark balancer config --percent` sends a share of the nodes to the caches, and `tidemark balancer reload` closes the old workers' connections node by node. In the test, 100 stock informers went to 30%, 100% and 0 with no relist.
 The decision stands.
 
 ## The problem
@@ -17,6 +17,8 @@ Only the last of these was built.
 | A variable at run time, and a backend for each twentieth of the fleet | A restart of HAProxy would forget the share. And the first step starts from the operator's own file, which has none of that |
 | Close only the connections that change sides | The command would have to repeat HAProxy's hash, and old workers would stay for good |
 | Close all the old workers' connections to one port, at a set pace | The file is the only state, and it works from any earlier file. Nodes that stay reconnect once for each step |
+
+At first the operator reloaded HAProxy, and our command only closed connections. A tester showed that `systemctl reload` returns before the new worker is there, so the command now does both.
 
 client-go lists again if a watch with no event ends in its first second. Watches are renewed every 5 to 10 minutes, so about one informer in 450 meets that at each step, by that arithmetic.
 

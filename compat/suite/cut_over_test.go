@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -132,19 +131,18 @@ listen other
 	awaitNextRound()
 	firstLists := fleet.lists.Load()
 
+	reload := []string{harness.TidemarkProgram(), "balancer", "reload", "--listen", address, "--master-socket", socket}
+	require.NoError(t, os.WriteFile(file, []byte("no such keyword\n"), 0o600))
+	refusal, err := harness.Run(t, "", reload...)
+	require.Error(t, err)
+	require.Contains(t, refusal, "refused its new configuration")
+
 	caches := strings.Join(harness.Addresses(plane.StartCaches(2)), ",")
-	for step, percent := range []int{30, 100, 0} {
+	for _, percent := range []int{30, 100, 0} {
 		text := harness.MustRun(t, "", harness.TidemarkProgram(), "balancer", "config", "--listen", address, "--caches", caches,
 			"--apiservers", plane.URL(), "--percent", fmt.Sprint(percent), "--lua", harness.InRepository("deploy/haproxy.lua"))
 		require.NoError(t, os.WriteFile(file, []byte(text+"\n"), 0o600))
-		haproxy.Signal(syscall.SIGUSR2)
-		harness.Eventually(t, func() error {
-			if loads := strings.Count(haproxy.Log(), "Loading success"); loads < step+2 {
-				return fmt.Errorf("HAProxy has not reloaded: %s", haproxy.Log())
-			}
-			return nil
-		})
-		drained := harness.MustRun(t, "", harness.TidemarkProgram(), "balancer", "drain", "--listen", address, "--master-socket", socket)
+		drained := harness.MustRun(t, "", reload...)
 		assert.Contains(t, drained, fmt.Sprintf("of %d nodes", nodes))
 		awaitNextRound()
 		if moved := fleet.countAtCaches(); percent == 30 {

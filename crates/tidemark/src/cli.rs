@@ -84,7 +84,7 @@ Examples:
         after_help = "\
 Examples:
   tidemark balancer config --listen 10.0.0.10:7420 --caches 10.0.0.4:7420,10.0.0.5:7420 > /etc/haproxy/haproxy.cfg
-  tidemark balancer drain --listen 10.0.0.10:7420"
+  tidemark balancer reload --listen 10.0.0.10:7420"
     )]
     Balancer(balancer::Balancer),
     /// Show who reads and writes what, across all caches

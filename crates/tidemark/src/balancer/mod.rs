@@ -1,7 +1,7 @@
 //! `tidemark balancer`: sets HAProxy up for the caches, and moves a running fleet to them and back.
 
 mod config;
-mod drain;
+mod reload;
 
 #[derive(clap::Subcommand)]
 pub enum Balancer {
@@ -12,14 +12,14 @@ Examples:
   tidemark balancer config --listen 10.0.0.10:6443 --caches 10.0.0.1:7443,10.0.0.2:7443 \\
       --apiservers 10.0.0.1:6443,10.0.0.2:6443 --percent 10")]
     Config(config::Options),
-    /// After a reload of HAProxy, close its earlier connections node by node, so that they follow the new configuration
-    #[command(after_help = "Example:\n  tidemark balancer drain --listen 10.0.0.10:6443")]
-    Drain(drain::Options),
+    /// Reload HAProxy, and then close its earlier connections node by node, so that they follow the new configuration
+    #[command(after_help = "Example:\n  tidemark balancer reload --listen 10.0.0.10:6443")]
+    Reload(reload::Options),
 }
 
 pub async fn run(command: Balancer) -> anyhow::Result<()> {
     match command {
         Balancer::Config(options) => config::run(&options),
-        Balancer::Drain(options) => drain::run(&options).await,
+        Balancer::Reload(options) => reload::run(&options).await,
     }
 }

@@ -1,4 +1,4 @@
-//! Closes the connections that HAProxy's old workers still hold after a reload.
+//! Reloads HAProxy, and closes the connections that its old workers still hold.
 //!
 //! A watcher keeps its connection for good, so a reload alone moves nobody. HAProxy's own
 //! `hard-stop-after` would send the whole fleet back at one instant.
@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use tidemark_net::resolve_address;
 
@@ -21,6 +21,7 @@ use crate::config::REQUEST;
 
 /// A worker lists 100,000 connections well within this.
 const PATIENCE: Duration = Duration::from_secs(30);
+const RELOAD_POLL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL_SECONDS: usize = 10;
 
 #[derive(clap::Args)]
@@ -46,7 +47,7 @@ struct Session {
 pub async fn run(options: &Options) -> anyhow::Result<()> {
     let socket = &options.master_socket;
     let mut nodes = BTreeMap::<IpAddr, Vec<Session>>::new();
-    for worker in old_workers(&ask(socket, "show proc").await?)? {
+    for worker in reload(socket).await? {
         let sessions = ask(socket, &format!("@!{worker} show sess")).await?;
         for (id, source) in sessions.lines().filter_map(id_and_source) {
             let session = Session { worker, id };
@@ -79,7 +80,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let (nodes, listen) = (nodes.len(), options.listen);
     Ok(writeln!(
         stdout(),
-        "closed {closed} connections of {nodes} nodes, which came to {listen} before the last reload"
+        "closed {closed} connections of {nodes} nodes, which came to {listen} before the reload"
     )?)
 }
 
@@ -116,15 +117,42 @@ async fn ask(socket: &Path, command: &str) -> anyhow::Result<String> {
     answer.with_context(|| format!("cannot ask HAProxy at --master-socket {}", socket.display()))
 }
 
-/// The process ids under that heading of `show proc`.
-fn old_workers(processes: &str) -> anyhow::Result<Vec<u32>> {
+/// Returns the process ids of the old workers, once a new one takes the connections.
+async fn reload(socket: &Path) -> anyhow::Result<Vec<u32>> {
+    let before = ask(socket, "show proc").await?;
     ensure!(
-        processes.contains("\n# workers"),
+        reloads(&before).is_some(),
         "--master-socket is not that of HAProxy's master process, which its -S names"
     );
-    let lines = processes.lines().skip_while(|it| *it != "# old workers");
-    let ids = lines.skip(1).map(|it| it.split(' ').next()?.parse().ok());
-    Ok(ids.map_while(|id| id).collect())
+    // The master starts anew, so it may answer neither this nor the next questions.
+    _ = ask(socket, "reload").await;
+    let reloading = async {
+        loop {
+            match ask(socket, "show proc").await {
+                Ok(after) if reloads(&after) > reloads(&before) => return after,
+                _ => sleep(RELOAD_POLL).await,
+            }
+        }
+    };
+    let after = timeout(PATIENCE, reloading).await;
+    let after = after.context("HAProxy has not come back from its reload")?;
+    ensure!(
+        ids_under("# workers", &after) != ids_under("# workers", &before),
+        "HAProxy has refused its new configuration, and nobody was moved: see its log"
+    );
+    Ok(ids_under("# old workers", &after))
+}
+
+/// The master's count of them in `show proc`.
+fn reloads(processes: &str) -> Option<u32> {
+    let (_, rest) = processes.split_once(" master ")?;
+    rest.split_whitespace().next()?.parse().ok()
+}
+
+/// The process ids under a heading of `show proc`.
+fn ids_under(heading: &str, processes: &str) -> Vec<u32> {
+    let lines = processes.lines().skip_while(|it| *it != heading).skip(1);
+    (lines.map_while(|it| it.split(' ').next()?.parse().ok())).collect()
 }
 
 /// Of a line of `show sess`, if a client has dialled it.
