@@ -1,7 +1,7 @@
 # Pacing the dials of a storm
 
 **Result, which stands.** A cache tells its balancers how many more dials to pass on, and the rest wait in HAProxy. It also counts as overloaded when its clients' replies are slow, however idle its cores are.
-On a small, busy machine a stock node then made 3.7 handshakes in place of 10.3, which **misses the goal** of 2.5. **Its first storm at full size was slower than before,** and led to [a further rule](bugs/dials_wait_for_slow_cache.md).
+A stock node then made 6.0 handshakes on quiet cores and 3.7 on busy ones, in place of about 10. That **misses the goal** of 2.5, and the row `stock` got no faster. **Its first storm at full size was slower than before,** and led to [a further rule](bugs/dials_wait_for_slow_cache.md).
 
 It adds to [dials under overload](dials-under-overload.md), whose rules for closing stand.
 
@@ -81,6 +81,9 @@ The next table has the same machine with no limit on packets, at a load of 115 t
 | Their relist, s | 12.6, 12.8 | 12.5, 12.7 |
 
 So where the caches' own cores are the limit, pacing changes nothing. The old rules already saw that backlog.
+
+On 32 quiet cores, one run of `stock` on 1926f04b took 7.0 s at p99, with 6.0 handshakes a node. Three earlier runs of 001485e9 took 6.3 to 7.0 s with 8.5 to 10.0, and 0.7.0 took 5.6 to 9.9 s.
+So spare handshakes do not set that row's time. We did not trace what does, nor why 6.0 remain.
 
 ### At full size
 
