@@ -20,7 +20,7 @@ Only the last of these was built.
 
 At first the operator reloaded HAProxy, and our command only closed connections. A tester showed that `systemctl reload` returns before the new worker is there, so the command now does both.
 
-client-go lists again if a watch with no event ends in its first second. Watches are renewed every 5 to 10 minutes, so about one informer in 450 meets that at each step, by that arithmetic.
+client-go lists again if a watch with no event ends in its first second. Watches are renewed every 5 to 10 minutes, so about one informer in 450 meets that at each step, by that arithmetic. A tester saw 3 of 660, twice.
 
 ## The `kubernetes` Service
 

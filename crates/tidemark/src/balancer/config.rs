@@ -35,12 +35,14 @@ pub struct Options {
 }
 
 pub fn run(options: &Options) -> anyhow::Result<()> {
+    ensure!(options.listen.port() > 0, "--listen needs a port");
     let mut seen = vec![options.listen];
     for server in options.caches.iter().chain(&options.apiservers) {
         ensure!(
             !server.ip().is_unspecified(),
             "{server} is no address that a balancer can dial: name the server's own"
         );
+        ensure!(server.port() > 0, "{server} needs a port");
         ensure!(
             !seen.contains(server),
             "{server} is named twice among --listen, --caches and --apiservers"

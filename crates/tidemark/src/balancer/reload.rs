@@ -56,6 +56,13 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
             }
         }
     }
+    if nodes.is_empty() {
+        let listen = options.listen;
+        return Ok(writeln!(
+            stdout(),
+            "HAProxy has reloaded, and had no client at {listen}: if it has some, check --listen"
+        )?);
+    }
     let (rate, mut closed) = (options.nodes_per_second.get(), 0);
     let mut turns = interval(Duration::from_secs(1) / u32::from(rate));
     turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
