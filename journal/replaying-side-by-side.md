@@ -92,3 +92,15 @@ After 60 s away the caches said 410 at 2.8 s. The one list then took 14.5 s, and
 | A replay held back only for a second, and only if the kind's latest rate made a loss likely. The storm's leases halved that rate | It holds back until a watch is accepted, and goes by the distance in revisions |
 | The wish of a reader that had been told 410 started another replay, up to the new boundary | It starts none |
 | A giver that had lost the past still gave its few newest events. Each taker then asked again, and took the claim over | It refuses, and each taker asks kube-apiserver once, with no claim |
+
+## On one machine
+
+One run each on 32 quiet cores. 1926f04b has none of the three fixes just above. The rows `capped`, 36 s away and 300 s away were not run.
+
+| Row | Figure | 0.7.0 | 1926f04b | Ratio; the goal |
+| --- | --- | --- | --- | --- |
+| `outage` | Nodes' p99; the controller, s | 12.1; 15.9 | 10.6; 16.8 | 0.88 and 1.06; 0.5 |
+| | Write p99, ms; an administrator's slowest list, s | 132; 2.4 | **193; 5.0** | **Worse**, and not traced |
+| 60 s away | Nodes' p99; the controller, s | 36.4; 47 | 22.4; 37 | 0.62 and 0.79; 0.5 |
+| | Write p99, ms; lists at kube-apiserver | 1,963; 30,310 | 122; 446 | |
+| | Informers of pods that listed again, % | 17 | 100 | |
