@@ -132,6 +132,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Wrong answer
 
 - [A lagging member of etcd vouches for a rollback of the others](lagging_member_vouches_for_rollback.md)
+- [A gateway's outline made a standalone cache serve a damaged value](gateways_outline_hides_damage.md)
+- [A chained cache carried a wrong copy's watcher past the refused revisions](chained_cache_bookmarks_past_wrong_copy.md)
+- [With --stateless, a rollback during a copy still went unnoticed](stateless_copy_misses_rollback.md)
 - [A rollback during a cache's copy went unnoticed](copying_cache_misses_rollback.md)
 - [An older disk of a lone etcd went unnoticed during a cache's copy](copying_cache_misses_older_disk.md)
 - [A copy that waited for its feed kept a lost write](finished_copy_keeps_lost_write.md)

@@ -82,7 +82,11 @@ pub async fn run(mirror: Arc<Mirror>, mut history: History<Index>) -> anyhow::Er
                     (mirror.definitions().has_caused_restart).store(ingest.is_redefined, Relaxed);
                     // Its watchers may belong to a history that has just been replaced.
                     // Those of a wrong copy have to list again, which they would not do elsewhere.
-                    if evacuates && mirror.has_window() && !ingest.is_wrong {
+                    // A cache upstream ends this one's feed when it hears more of such a copy, maybe first.
+                    let may_be_wrong = ingest.is_wrong
+                        || (!mirror.upstream.is_etcd_itself()
+                            && *mirror.upstream.restores.wrong_until().borrow() > 0);
+                    if evacuates && mirror.has_window() && !may_be_wrong {
                         // First, or a watch could begin on this window after the others have left it.
                         proof.hold(start.era, Holding::Nothing);
                         mirror.window_lost.send_replace(Some(Instant::now()));

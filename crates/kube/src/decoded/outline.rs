@@ -65,6 +65,11 @@ pub fn decode_outlined(
 }
 
 impl Collection {
+    /// A gateway checks less of a value, so only another gateway may rely on its outlines.
+    fn gateways_outline_id(&self) -> [u8; 8] {
+        (!self.outline_id).to_le_bytes()
+    }
+
     /// Whether this release made `outline` under this definition.
     pub fn has_made(&self, outline: &[u8]) -> bool {
         outline.starts_with(&self.outline_id.to_le_bytes())
@@ -74,13 +79,26 @@ impl Collection {
 impl Decoded {
     /// The [`outline`] of its value, which must have been decoded under `collection`.
     pub fn outline(&self, collection: &Collection) -> Vec<u8> {
-        outline_of(collection, self)
+        let mut outline = outline_of(collection, self);
+        if let Some(id) = outline
+            .first_chunk_mut()
+            .filter(|_| collection.is_behind_gateway)
+        {
+            *id = collection.gateways_outline_id();
+        }
+        outline
     }
 
     /// What decoding the value would give, if `outline` was made under the same definition, and fits
     /// a value of `length` bytes.
     pub fn from_outline(collection: &Collection, outline: &[u8], length: usize) -> Option<Self> {
-        let rest = outline.strip_prefix(&collection.outline_id.to_le_bytes())?;
+        let of_gateway = || {
+            outline
+                .strip_prefix(&collection.gateways_outline_id())
+                .filter(|_| collection.is_behind_gateway)
+        };
+        let rest =
+            (outline.strip_prefix(&collection.outline_id.to_le_bytes())).or_else(of_gateway)?;
         let (uid_hash, mut rest) = rest.split_first_chunk()?;
         let layout = match *rest.split_off_first()? {
             JSON => Layout::Json(json::Layout::take(&mut rest, length)?),
@@ -101,4 +119,16 @@ impl Decoded {
             })
         })
     }
+}
+
+#[test]
+fn only_a_gateway_takes_a_gateways_outline() {
+    let catalog = crate::Catalog::new("/registry/", "").unwrap();
+    let key = b"/registry/pods/d/p";
+    let value = br#"{"apiVersion":"v1","kind":"Pod","metadata":{"name":"p","namespace":"d"}}"#;
+    let alone: &Collection = catalog.collection_of(key).unwrap();
+    let mut outline = decode_stored(alone, key, value, None).outline(alone);
+    assert!(Decoded::from_outline(alone, &outline, value.len()).is_some());
+    outline[..8].copy_from_slice(&alone.gateways_outline_id());
+    assert!(Decoded::from_outline(alone, &outline, value.len()).is_none());
 }

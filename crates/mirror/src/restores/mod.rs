@@ -10,6 +10,7 @@ mod witness;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -62,6 +63,8 @@ pub(crate) struct Restores {
     wrong_until: watch::Sender<i64>,
     /// Brings the next reading forward, and with it the write of the note.
     reading_wanted: Notify,
+    /// Whether etcd itself has answered a probe. A cache with no file needs its evidence too, during a copy.
+    follows_etcd: AtomicBool,
     keeper: Keeper,
     /// For the notes' stamps.
     random: Mutex<SmallRng>,
@@ -162,6 +165,7 @@ impl Restores {
             wrong_copy: watch::Sender::default(),
             wrong_until: watch::Sender::default(),
             reading_wanted: Notify::new(),
+            follows_etcd: false.into(),
             keeper: Keeper::default(),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
         }
@@ -247,8 +251,9 @@ impl Restores {
         answer: &mut Answer,
     ) {
         let members = &upstream.members;
-        let keeps_witness =
-            upstream.settings.witness.is_some() && answer.store.is_etcd() && !answer.is_cache;
+        let follows_etcd = answer.store.is_etcd() && !answer.is_cache;
+        self.follows_etcd.fetch_or(follows_etcd, Relaxed);
+        let keeps_witness = upstream.settings.witness.is_some() && follows_etcd;
         if keeps_witness {
             self.keeper.start().await;
         }
@@ -295,7 +300,7 @@ impl Restores {
 
     /// Whether [`Restores::add_events`] has to be told of every batch of the feed.
     pub fn wants_events(&self) -> bool {
-        self.keeper.has_started()
+        self.follows_etcd.load(Relaxed)
     }
 
     /// Call with the feed's events above `after` and up to `through`, before clients hear of them.
@@ -307,7 +312,9 @@ impl Restores {
             }
             state.evidence.add_events(after.0, events, through.0);
         }
-        self.keeper.save().await;
+        if self.keeper.has_started() {
+            self.keeper.save().await;
+        }
     }
 
     /// Why the witness on disk is out of date, if it is.
