@@ -1,4 +1,4 @@
-"""A suspended member that is started as before must vote again, also during an upgrade. Or `member suspend` must say that it will not.
+"""A suspended member that is started as before must vote again, also during an upgrade.
 
 Two members run this build, and the third 0.7.0. That one is stopped, suspended, and started as before. CONTROL=1 does not suspend it.
 """
@@ -34,7 +34,7 @@ def check(rig) -> list[str]:
     said = "" if CONTROL else rig.run("member", "suspend", f"s{OLD}", "--endpoints", url(*PORTS))
     rig.put("/b", "1")
     start(OLD, True)
-    if until(lambda: get(OLD, "/readyz")[0] == 200, 15) or "release" in said:
+    if until(lambda: get(OLD, "/readyz")[0] == 200, 15):
         return []
     return [f"the command said {said.splitlines()[-1:]}, but after 15 s the member says {get(OLD, '/readyz')[1].decode().strip()!r}"]
 
