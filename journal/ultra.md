@@ -64,6 +64,34 @@ The rolling restart began a server every 8 s, but a drain took up to 15. So two 
 The last drain overlapped the next kill, and `scripts/fleet` started that edge twice. The surviving process escaped the last kill, which spoilt the sick relist.
 It also kept the port from the next run, so **the frugal eighth did not run on this build.** The comparison rests on the earlier eighths below.
 
+## A tenth, of real nodes
+
+10,000 real nodes ran on five edges of 4 cores, with 13 hosts of clients that had two HAProxies each, because a process there may open only 20,000 files.
+That is 500 nodes for each core of an edge, where 0.6.0 had 830, and its rolling restart left 12 s between servers, not 8. So the columns below compare with its 21 s only roughly.
+The first three are b8c69d65 on the same 26 machines, one run each. All were valid, and no promise was broken in 82, 40 and 37 million events.
+In the first the store's leader lost power in both sick restarts. The next two killed it, and left out the rolling restart.
+
+| p99, s | The balancer's file of that build | A low `maxconn` | Three probes for each edge | Goal |
+| --- | --- | --- | --- | --- |
+| Resume; its median | 7.0; 4.2 | 8.6; 2.8 | 6.6; 4.2 | 5 |
+| Its handshakes for a node | 4.1 | 2.7 | 3.9 | |
+| Sick resume | 13.2 | 7.3 | 13.8 | |
+| Relist | 26.1 | 21.1 | 25.3 | About 22 |
+| Sick relist | 30.6 | 26.9 | 25.6 | |
+| Rolling restart: relists; interruption | 0; 0.9 | | | No relist |
+| Lost watches | **38,401** | **2,300** | **6,338** | None |
+| Times that a balancer cut a live edge | 82 | 1 | 38 | None |
+
+**The tenth was not well, so the whole did not run.** The relist's goal is 1.5 times the 14 to 15 s that its bytes took at 450 to 860 MB/s from each edge, by a rough count.
+
+- **Our own balancer lost the watches.** All 22 dials of each node crossed the links at once, with 700 MB of hellos. The clients' hosts resent 130,000 segments a second, and every edge sat at its limit of 19,600 connections.
+  The one connection by which `haproxy.lua` probed an edge then went unanswered for 2 s, and it closed that edge's connections. 517 more were moves of over a second in the rolling restart.
+- **We first blamed the lost packets alone.** Three probes removed the cuts from the resumes. But 36 of the remaining 38 were at one edge, whose metrics stalled too.
+- **Spare dials are cheapest in the balancer.** A `maxconn` that let an edge have 11,700 connections, and 6,000 while it started, cut the resent segments to a tenth. In that resume one edge lost half of its cores to its host, which set the p99.
+  No fixed number suits every fleet, so caches now [set that limit themselves](pacing-dials.md).
+- **An edge's processor sets the resume.** With its tunnel it opens 10,000 watches a second at best, so its 2,000 nodes need 4.5 s. Handshakes took 48% of the edges' 85 core-seconds, and the tunnels about 45 more. The members took at most 1.3 cores each.
+- In the first relist the edges' links were nearly idle for 9 s, behind the dials.
+
 ## Earlier runs
 
 `ultra-faults` with TLS. All were valid, and the large ones checked 656, 778 and 861 million events. The first two builds had no link-time optimization.
