@@ -2,7 +2,7 @@
 
 **Result.** A large kind is listed in up to 12 stretches at one revision, over four connections to each kube-apiserver of the same build. The decision stands, and supersedes the chain of pages in [shown versions](shown-versions.md).
 
-**At full size it took 14.5 s in one storm, against 29 s before and a goal of 4** (e709cc4d, 60 s away, 385,000 pods; other machines than before, and not a valid run).
+**At full size it took 14.5 s in one storm, against 29 s before and a goal of 4** (e709cc4d, 60 s away, 385,000 pods; other machines than before, and not a valid run). [A valid storm](where-the-time-goes.md#with-the-replay-side-by-side) on b2cd8188 took 15.1 s.
 The list had only a small part of those servers. One's profile of the first 13 s had 74 core-seconds: 27 for copies of pods for watches from the past, 30 for its collector, and 8.6 for all lists. The watches were those of [replays that were then abandoned](replaying-side-by-side.md).
 By the costs below, the list needs about 21 core-seconds in all, on up to 12 cores, and 190 MB. Its parts were not timed by themselves.
 

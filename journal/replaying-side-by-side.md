@@ -70,6 +70,8 @@ These were not timed one by one. We did not stream the past to takers or control
 
 ## At full size
 
+[Three later storms on b2cd8188](where-the-time-goes.md#with-the-replay-side-by-side) lost no past of 30 s, but the replay took 11.4 and 7.7 s, and set the time again. After 60 s away, kube-apiserver copied under 0.1 million objects, and the list still took 15 s.
+
 One storm each on e709cc4d, with [35 machines](where-the-time-goes.md) whose hosts held back a quarter of the caches' cores. Seconds count from the caches' start.
 
 | 30 s away | 7cebea7a, its best storm | e709cc4d |

@@ -2,7 +2,7 @@
 
 **Result.** On 6daa1f0c, 100,000 nodes on 24 edges resumed in 16.7 and 5.7 s at p99, and relisted in 65 and 38 s. No promise was broken in any run. **Most goals were missed,** and every run lost watches.
 On the quieter machines, the resume and the shared collections stay flat as edges are added. A node's own objects and the controllers do not, because three members serve them all.
-Real nodes behind HAProxy are far slower: 10,000 on three edges resumed in 21 s.
+Real nodes behind HAProxy are slower: 10,000 on three edges resumed in 21 s. [With paced dials and five edges](#a-tenth-of-real-nodes) they take 6.8 s, and lose no watch in a resume.
 
 ## The question
 
@@ -71,18 +71,21 @@ That is 500 nodes for each core of an edge, where 0.6.0 had 830, and its rolling
 The first three are b8c69d65 on the same 26 machines, one run each. All were valid, and no promise was broken in 82, 40 and 37 million events.
 In the first the store's leader lost power in both sick restarts. The next two killed it, and left out the rolling restart.
 
-| p99, s | The balancer's file of that build | A low `maxconn` | Three probes for each edge | Goal |
-| --- | --- | --- | --- | --- |
-| Resume; its median | 7.0; 4.2 | 8.6; 2.8 | 6.6; 4.2 | 5 |
-| Its handshakes for a node | 4.1 | 2.7 | 3.9 | |
-| Sick resume | 13.2 | 7.3 | 13.8 | |
-| Relist | 26.1 | 21.1 | 25.3 | About 22 |
-| Sick relist | 30.6 | 26.9 | 25.6 | |
-| Rolling restart: relists; interruption | 0; 0.9 | | | No relist |
-| Lost watches | **38,401** | **2,300** | **6,338** | None |
-| Times that a balancer cut a live edge | 82 | 1 | 38 | None |
+The last is b2cd8188 on other machines, where one edge lost half of its cores. It was valid too, with 82 million events. Its first power cut came 26 s late, in the rolling restart, so its sick resume had only the slow edge.
 
-**The tenth was not well, so the whole did not run.** The relist's goal is 1.5 times the 14 to 15 s that its bytes took at 450 to 860 MB/s from each edge, by a rough count.
+| p99, s | The balancer's file of that build | A low `maxconn` | Three probes for each edge | b2cd8188, with paced dials | Goal |
+| --- | --- | --- | --- | --- | --- |
+| Resume; its median | 7.0; 4.2 | 8.6; 2.8 | 6.6; 4.2 | 6.8; 3.4 | 5 |
+| Its handshakes for a node | 4.1 | 2.7 | 3.9 | 2.8 | |
+| Sick resume | 13.2 | 7.3 | 13.8 | 10.4 | |
+| Relist; its median | 26.1; 18.2 | 21.1; 15.5 | 25.3; 16.7 | **38.9**; 18.0 | About 22 |
+| Sick relist | 30.6 | 26.9 | 25.6 | 30.8 | |
+| Rolling restart: relists; interruption | 0; 0.9 | | | 0; 0.17 | No relist |
+| Lost watches | **38,401** | **2,300** | **6,338** | **624** | None |
+| Times that a balancer cut a live edge | 82 | 1 | 38 | 0 | None |
+
+**The tenth was not well, so the whole did not run.** The relist's goal is 1.5 times the 15 s that its 46 GB take at 600 MB/s from each edge. They sent 450 to 860.
+All but one of b2cd8188's lost watches came in the relists: 409 broke, and 214 were moved by an edge that called its link full. We traced neither those nor that relist's tail.
 
 - **Our own balancer lost the watches.** All 22 dials of each node crossed the links at once, with 700 MB of hellos. The clients' hosts resent 130,000 segments a second, and every edge sat at its limit of 19,600 connections.
   The one connection by which `haproxy.lua` probed an edge then went unanswered for 2 s, and it closed that edge's connections. 517 more were moves of over a second in the rolling restart.

@@ -1,8 +1,9 @@
 # Where the time goes
 
-**Result.** With caches that share their copy and their past (7cebea7a), 20,000 stock nodes were fresh after **19, 53 and 53 s** at p99. On the same machines 22298ec6 took 81 and 88 s, and on faster ones 27, 29 and 86.
-The goal is 10 s, and the limit about 3.5. **What sets the time is kube-apiserver's replay of the pods' past.** It takes 8 s and more, and in 7 of the 10 storms with 30 s away it lost its oldest part, so that informers of pods listed again.
-Every informer ended with the right contents in every storm. [What stands in the way](#what-stands-in-the-way) is at the end.
+**Result.** On b2cd8188, 20,000 stock nodes were fresh after **22 and 28 s** at p99 when the caches had been away for 30 s, and half of them after 19 and 15. After 60 s away all informers of pods listed again, and it took 25 s.
+**The goal of 10 s is missed,** and the limit is about 3.5. What has gone is the cliff: 7cebea7a lost the pods' past in two storms of three, and then took 53 s. [With the replay side by side](#with-the-replay-side-by-side), none of three storms lost it.
+That replay still sets the time, because it sends all three kube-apiservers into a collection of garbage. [A dead machine](#a-dead-machine) stalls the fleet for 21 s.
+Every informer that was checked had the right contents. [What stands in the way](#what-stands-in-the-way) is near the end.
 
 ## The question for more machines
 
@@ -127,18 +128,92 @@ The columns below are from the second set, in this order, with a new fleet each 
 On the first of the two sets it still lost 29,500 revisions. Gaps were then read from etcd, the write p99 was 10 s, and the list of the pods took 80 s. The nodes' p99 was 147 s, and no controller was fresh within 200 s.
 After an outage of only 20 s it took 20.2 s, and kube-apiserver listed or replayed 3.6 million objects, against 1.3 before. 3d6d84df races less, and e8dc4683 reads no such gap.
 
+## With the replay side by side
+
+The third question for these machines: **what sets the time once [the replay is parallel](replaying-side-by-side.md), [a list is too](listing-at-once.md), and [dials are paced](pacing-dials.md)?** And what does a dead machine cost at this size?
+
+The load is the same. e709cc4d and b2cd8188 ran on two more sets of 35 machines, with a new fleet each time. Their hosts held back far more than before, as the last row shows. 0.7.0 did not run on them, so they compare with the tables above only roughly.
+
+| Seconds after the start: half, 90%, the last | b2cd8188, 30 s away | Again | 60 s away | e709cc4d, 30 s away | 60 s away |
+| --- | --- | --- | --- | --- | --- |
+| Caches: the copy | 7.1, 15.4, 15.4 | 6.6, 13.1, 13.1 | 5.4, 7.9, 7.9 | 6.6, 14.2, 14.2 | 9.8, 13.2, 13.2 |
+| One cache: kube-apiserver's replay, from and until | 1.2 to 12.6 | 1.9 to 9.6 | Given up at 3.2 | 2.0 to 5.7 | Given up at 2.8 |
+| Caches: the past | 18.4, 19.8, 19.8 | 14.3, 14.7, 14.7 | Lost | 8.4, 11.4, 11.4 | Lost |
+| Caches: the pods' list, or the proof that they need none | 19.0, 21.7, 21.7 | 15.1, 16.3, 16.3 | 20.0, 20.4, 20.4 | 9.0, 15.2, 15.2 | 19.6, 33.3, 33.3 |
+| Nodes: handshakes | 6.1, 11.5, 17.3 | 5.9, 11.1, 30.2 | 6.5, 10.6, 16.2 | 8.6, 17.5, 24.4 | 5.8, 13.2, 21.7 |
+| Nodes: the watches that need no pods | 9.6, 12.5, 17.4 | 8.8, 11.6, 30.3 | 7.9, 11.0, 16.2 | 10.5, 18.1, 24.6 | 12.0, 26.8, 31.4 |
+| Nodes: rights to secrets and config maps | 10.5, 14.2, 17.1 | 9.7, 14.1, 30.0 | 8.4, 10.6, 15.2 | 9.2, 16.1, 24.6 | 14.0, 26.8, 31.4 |
+| Nodes: all watches open | 18.9, 19.4, 20.9 | 14.7, 15.3, 30.4 | 20.6, 21.6, 25.6 | 12.0, 18.2, 24.6 | 22.6, 38.5, 44.2 |
+| **Nodes: fresh** | **19.2, 20.6, 27.0** | **14.9, 17.0, 30.4** | **21.6, 23.6, 28.3** | **14.5, 28.3, 30.7** | **23.4, 39.7, 44.2** |
+| Their p99, and its ratio to the limit | 21.7; 6.2 | 28.1; 8.0 | 25.2 | 30.0; 8.6 | 40.4 |
+| Add-ons: fresh | 21.3, 22.7, 27.1 | 17.2, 19.2, 31.7 | 22.7, 24.8, 28.5 | 18.5, 32.3, 56.5 | 23.8, 39.4, 56.6 |
+| The last controller | 28.2 | 22.9 | 58.5 | **Two not within 180** | **The same** |
+| Informers of pods that listed again, % | 0.02 | 1.7 | 100 | 0.06 | 100 |
+| Writes: typical, p99, ms | 20, 193 | 20, 382 | 23, 365 | 25, 343 | 28, **3,146** |
+| An administrator's gets: the same | 168, 5,946 | 75, 3,518 | 89, 4,573 | 99, 6,034 | 63, 11,735 |
+| Lists of a namespace: the same | 568, 12,983 | 138, 10,493 | 270, 7,226 | 140, 6,417, and one failed | 108, 15,795, and one failed |
+| Held back by the hosts: of the caches' cores; of the nodes' | 16%; 14% | 12%; 20% | 7%; 21% | 26%; 18% | 18%; 13% |
+
+The last column is not a valid run, by its writes, and the one before it left two controllers stale. The first three are valid, though etcd refused 5,652 writes at first in the third.
+**The goals of 1 s for an administrator's read and of 100 ms for the write p99 are missed in all.** The administrator's slowest lists are worse than 7cebea7a's 6 to 7 s.
+
+| b2cd8188's first storm, until 90% were fresh: share of all cores | Computing | Sending | On disk | Held by the host | Waiting | Each sent, MB/s | What they waited for |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| etcd | 36% | 9% | 2% | 7% | 45% | 84 | Requests |
+| kube-apiserver | 67% | 6% | 0% | 4% | 23% | 25 | Little: they were the busiest tier |
+| Caches | 44% | 11% | 0% | 16% | 29% | 33 | The replay, and then the one cache that had it |
+| Nodes | 33% | 7% | 0% | 14% | 46% | 2 | The caches |
+| Controllers | 6% | 2% | 0% | 1% | 91% | 0 | The caches |
+
+| That storm: a node's last informer waited, mean s | For a connection | For an answer | For its events | In pauses | Which it was |
+| --- | --- | --- | --- | --- | --- |
+| The first 90% | 4.1 | 13.4 | 0.4 | 0.7 | That of the pods |
+| The last 10% | 5.5 | 12.9 | 1.9 | 0.8 | The same, 80% at two of the caches |
+| The last 1% | 5.6 | 13.0 | 3.0 | 0.8 | The same. 43% were on one of the 20 machines of nodes |
+
+**The critical path** is still the past. In that storm the replay ended at 12.6 s, the cache took it in at 14.1 and gave it at 14.6, and the others had it at 18.4. Half of the nodes were fresh 0.8 s later.
+In both storms, all three kube-apiservers began to collect garbage between 4 and 9 s, and each took 8 to 10 s over it. They had copied 2.7 and 3.0 million objects for a past of 100,000.
+
+**The last ones were last** for different reasons. In the second storm all of the last 1% were on one machine of nodes, whose host held back two thirds of its cores. That is the test's own tail, but we count it.
+On e709cc4d they waited for [the link's pacer](bugs/stolen_host_paces_link_to_nothing.md), and dials stayed queued for the slow cache while two others idled. b2cd8188 has both fixes, and showed neither.
+
+**A wrong guess:** that hopeless replays made the list slow after 60 s away. They went from 14.9 million copied objects to under 0.1, and the list took 15.1 s against 14.5. The p99 fell from 40 s to 25, but on other machines.
+
+## A dead machine
+
+A cache, a kube-apiserver and etcd's leader were cut off together, without a word. A fifth of the nodes had a connection to that cache. One run each, and **neither is valid,** by its writes.
+
+| Seconds from the fault: half, 99% | e7c83dfe | b2cd8188 |
+| --- | --- | --- |
+| Nodes that were hit: told | 2.2, 2.6 | 2.1, 2.5 |
+| They were first fresh | 3.3, 5.0 | 3.8, 10.4 |
+| **All nodes: fresh to stay** | **22.8, 24.1** | **17.5, 21.2** |
+| An informer's longest wait for a write, p99 | 39.2 | 6.2 |
+| Write p99 | **12.4** | **14.0** |
+| Requests that were refused | 266,837 | 25,667 |
+| Informers that listed again, % | 0.09 | 0.03 |
+
+The balancer does its part. The trouble begins 10 to 13 s after the fault, which is when the surviving kube-apiservers give up their connections to the dead member. Writes then take up to 15 or 21 s.
+One member had 424 watchers that lagged at 15 s, among 500 where it had had 74. We did not find whose they were.
+On e7c83dfe all five caches also moved their feeds every 2 to 4 s, also to the dead member. On b2cd8188 they moved 13 times in all, and writes were quick again after 20 s.
+
+**Twice the earlier builds took minutes to recover.** After that cut was healed, we restarted all caches on 5cbf8092 just as a new fleet began to sync, and 1,827 nodes were not fresh after 190 s, which ended that run.
+And on e709cc4d a plain first sync took 161 s, while one member of etcd answered no probes and four caches were at their limit of 19,616 connections.
+b2cd8188's four first syncs took 49 to 98 s with the controllers. We repeated neither the heal nor a sick member on it.
+
+The upgrade of kube-apiserver did not run at this size. `compat/bench` can now play it between machines, but the sets' time went to the runs above.
+
 ## What stands in the way
 
 | Obstacle | The measurement |
 | --- | --- |
-| **kube-apiserver replays too slowly for what it keeps** | It forgets 3,000 changes a second, with 4 s to spare. In the first storm on 7cebea7a, its watches gave 800 to 2,200 a second each during the first 6 s, and some gave none. The whole replay took 11.7 s in the best storm, of 19.3 |
-| **A past that is short costs far more than a relist** | The caches knew by 16 s that it was. But they had the pods only after 31 to 48 s, by a list of 29 s or by fetching versions. A new fleet lists from running caches in 13.5 s |
-| The past is handed on only once it is whole | From 12.9 s to 16.5, and a second round until 17.9 |
-| Handshakes | Nine for a node, and 90% had finished at 11 s. Nodes would not be fresh before that even with no past to wait for |
-| The copy is at three times its limit | 7.3 to 7.7 s against 2.5, though etcd's links are no longer full |
+| **The replay costs kube-apiserver about 30 times its own size** | 2.7 million objects copied, and a collection of garbage on all three at once. It took 3.7, 7.7 and 11.4 s |
+| The past is handed on only once it is whole | 4.7 and 5.8 s from the end of the replay until half of the caches have it. With a quick replay it was 2.7 |
+| Handshakes | Seven for a node, and 90% have finished at 11 s. Nodes would not be fresh before that even with no past to wait for |
+| The copy is at two to three times its limit | 5.4 to 7.1 s against 2.5 |
+| After a longer outage, the one list | 15 s of the 25 |
 
-No tuning of the replay will reach 10 s on these machines, because it depends on a saturated tier, and on a window that the outage nearly uses up.
-The past has to come from something that outlives the caches, or has to be shown without kube-apiserver. kube-apiservers with more cores might replay in time, but our largest machine has 8.
+The first two would go if the past came from something that outlives the caches, or were shown without kube-apiserver. Even then the handshakes would miss the goal by a little, on these machines.
 
 ## On one machine
 
@@ -161,5 +236,16 @@ The past has to come from something that outlives the caches, or has to be shown
 | `10gb` | Resume: agents, controllers, s | 0.51, 1.27 | 0.49, 1.24 | 3bc84a2e |
 | | Relist, likewise | 4.3, 22.5 | 3.5, 18.7 | |
 | | Cores with no fault: caches, stores | 7.7, 7.9 | **8.6**, 6.1 | |
+| `stock` | Nodes' p99, s | 6.9 (5.6–9.9) | 6.9 (6.3–7.0) | 001485e9 |
+| | Handshakes for a node | 7.5 (6.1–9.4) | **9.8** (8.5–10.0) | |
+| | The caches' core-seconds | 56 (49–82) | 59 (56–61) | |
+| | Nodes' p99, s; handshakes | | 7.0; 6.0 | 1926f04b |
+| `outage` | Nodes' p99; the controller, s | 12.1; 15.9 | 10.6; **16.8** | 1926f04b |
+| | Write p99, ms; an administrator's slowest list, s | 132; 2.4 | **193; 5.0** | |
+| `caches-away-60` | Nodes' p99; the controller, s | 36.4; 46.9 | 22.4; 36.6 | 1926f04b |
+| | Informers of pods that listed again, % | 17 | **100** | |
+| | Write p99, ms; lists at kube-apiserver | 1,963, so not valid; 30,310 | 122; 446 | |
+| `upgrade` | p99 interruption, s; informers that listed again | Not run | 5.2; only those of CSI drivers, whose form changed | 1926f04b |
+| `writes` | A second: flat out; a crowd | 34,791; 70,684 | 41,814; 77,439 | 001485e9 |
 
-`stock`, `outage`, `six-caches`, `join`, `frozen-machine`, `upgrade` and `footprint` were not run on quiet cores.
+`six-caches`, `join`, `frozen-machine`, `footprint` and `all-away` were not run on quiet cores.
