@@ -248,4 +248,14 @@ The first two would go if the past came from something that outlives the caches,
 | `upgrade` | p99 interruption, s; informers that listed again | Not run | 5.2; only those of CSI drivers, whose form changed | 1926f04b |
 | `writes` | A second: flat out; a crowd | 34,791; 70,684 | 41,814; 77,439 | 001485e9 |
 
-`six-caches`, `join`, `frozen-machine`, `footprint` and `all-away` were not run on quiet cores.
+`capped` ran again on c6199aac, in turn with 0.7.0, but time allowed it only two runs. The host delayed 0.7.0's first two runs and c6199aac's second. Our limit of 260 s ended 0.7.0's first after its figures were out, so that one may not have been checked.
+
+| `capped`, each run | 0.7.0 | c6199aac |
+| --- | --- | --- |
+| Nodes' p99, s | 18.5, 23.0, 17.6 | 9.5, 7.8 |
+| The controller, s | 23.0, 27.1, 17.6 | 13.8, 11.9 |
+| Write p99, ms | 159, 200, 83 | 189, 89 |
+| An administrator's slowest list, s | 2.7, 4.4, 3.9 | 2.9, 1.4 |
+| Copies that etcd sent | 3.82, 3.93, 3.85 | 1.36, 1.37 |
+
+That is no change from ba3a3508. `real-pinned` and `10gb` were not repeated. `ten-million`, `six-caches`, `join`, `frozen-machine`, `footprint` and `all-away` were not run on quiet cores.
