@@ -525,6 +525,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The balancer closed all connections of a cache whose link was full](balancer_cuts_cache_on_full_link.md)
 - [Dials waited in the balancer for a slow cache while the others were idle](dials_wait_for_slow_cache.md)
 - [One address's silent connections held up the dials of all others](one_address_fills_dial_window.md)
+- [Right after a reload, the command that moves nodes found no earlier worker](drain_fails_right_after_reload.md)
 - [After a reload, the balancer never closed the dials that it had sent to a frozen cache](reload_sends_dials_to_frozen_cache.md)
 - [Two stray clients doubled a sick cache's rest](stray_clients_double_the_rest.md)
 - [An overloaded cache did not know that it was behind with its handshakes](unnumbered_dials_are_never_closed.md)
