@@ -28,6 +28,9 @@ const (
 	{plural = "replicationcontrollers"}, {group = "policy", plural = "poddisruptionbudgets"}]`
 )
 
+// nothingToReplace is Tidemark's refusal of a patch whose outcome depends on kube-apiserver's defaults.
+var nothingToReplace = writeAnswer{Code: http.StatusBadRequest, Body: object{"refused": true}}
+
 // builtInTarget is a server that gets writes of Kubernetes' own kinds.
 type builtInTarget struct {
 	url    string
@@ -48,6 +51,9 @@ func (s *builtInTarget) send(t *testing.T, w randomWrite) writeAnswer {
 	require.NoError(t, err)
 	answer := writeAnswer{Code: response.StatusCode}
 	require.NoError(t, json.Unmarshal(timeOfWrite.ReplaceAll(text, []byte(`"2020-01-01T00:00:00Z"`)), &answer.Body), "%s", text)
+	if answer.Code == http.StatusBadRequest && strings.Contains(string(text), "to replace: send that part without $patch") {
+		return nothingToReplace
+	}
 	if answer.Code >= http.StatusBadRequest {
 		return writeAnswer{Code: answer.Code, Body: object{"fields": fieldsAtFault(text)}}
 	}
@@ -107,6 +113,9 @@ func compareWrite(t *testing.T, reference, ours *builtInTarget, w randomWrite, p
 		return want
 	}
 	got := ours.send(t, w)
+	if assert.ObjectsAreEqual(nothingToReplace, got) {
+		got = ours.send(t, withoutRefusedReplacements(t, ours, w))
+	}
 	if path != "" && got.Code == http.StatusOK {
 		require.Equal(t, got.Body, ours.send(t, randomWrite{method: "GET", path: path}).Body, "it stored something else: %+v", w)
 		if !assert.ObjectsAreEqual(want, got) {
@@ -116,6 +125,23 @@ func compareWrite(t *testing.T, reference, ours *builtInTarget, w randomWrite, p
 	}
 	require.Equal(t, want, got, "%+v", w)
 	return want
+}
+
+// withoutRefusedReplacements deletes each member that Tidemark refuses to replace. kube-apiserver makes the same of
+// w itself only if it lacks those members too, so a needless refusal still shows.
+func withoutRefusedReplacements(t *testing.T, ours *builtInTarget, w randomWrite) randomWrite {
+	const replace, remove = `"$patch":"replace",`, `"$patch":"delete",`
+	parts := strings.Split(w.body, replace)
+	w.body = parts[0]
+	for nth, part := range parts[1:] {
+		trial := randomWrite{w.method, w.path + "?dryRun=All", w.contentType, w.body + replace + strings.Join(parts[nth+1:], remove)}
+		if assert.ObjectsAreEqual(nothingToReplace, ours.send(t, trial)) {
+			w.body += remove + part
+		} else {
+			w.body += replace + part
+		}
+	}
+	return w
 }
 
 func withVersion(t *testing.T, body object) string {

@@ -9,7 +9,9 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 use serde_json::Value;
-use serde_saphyr::granit_parser::{self, Event, Parser, ScalarStyle, StrInput};
+use serde_saphyr::granit_parser::{
+    self, Event, Parser, ScalarStyle, Span, StrInput, StructureStyle,
+};
 
 use super::MAX_BODY_BYTES;
 use super::body::unreadable;
@@ -25,6 +27,9 @@ static DECIMAL: LazyLock<Regex> = LazyLock::new(|| {
 
 struct Converter<'a> {
     parser: Parser<'a, StrInput<'a>>,
+    yaml: &'a str,
+    /// How many `[` and `{` are open.
+    flow_depth: usize,
     json: Vec<u8>,
     /// Where the value of each anchor lies in `json`, once it has ended.
     anchors: HashMap<usize, Range<usize>>,
@@ -47,6 +52,8 @@ pub(super) fn to_json(yaml: &[u8], budget: &mut Budget) -> Result<Vec<u8>, Statu
     }
     let mut converter = Converter {
         parser: Parser::new_from_str_with_options(text, options),
+        yaml: text,
+        flow_depth: 0,
         json: Vec::new(),
         anchors: HashMap::new(),
         budget,
@@ -70,7 +77,35 @@ impl<'a> Converter<'a> {
             .parser
             .next()
             .ok_or_else(|| unreadable("it ends early"))?;
-        event.map(|(event, _)| event).map_err(unreadable)
+        let (event, span) = event.map_err(unreadable)?;
+        match &event {
+            Event::SequenceStart(style, ..) | Event::MappingStart(style, ..) => {
+                self.flow_depth +=
+                    usize::from(self.flow_depth > 0 || *style == StructureStyle::Flow);
+            }
+            Event::SequenceEnd | Event::MappingEnd => {
+                self.flow_depth = self.flow_depth.saturating_sub(1);
+            }
+            Event::Scalar(text, ScalarStyle::Plain, ..) if self.is_split_otherwise(text, span) => {
+                return Err(unreadable(format!(
+                    "inside [] and {{}}, {text:.64} needs quotes, or a space after its : or ?"
+                )));
+            }
+            _ => {}
+        }
+        Ok(event)
+    }
+
+    /// Inside `[]` and `{}`, Go takes a `?` for the sign of a key, and a `:` for one only before a space.
+    fn is_split_otherwise(&self, plain: &str, span: Span) -> bool {
+        // The library makes up a `~` where a value is missing.
+        let written = span
+            .byte_range()
+            .filter(|_| span.slice(self.yaml) == Some(plain));
+        let rest = written.map_or("", |it| self.yaml[it.end..].trim_start());
+        let has_close_colon =
+            (rest.strip_prefix(':')).is_some_and(|it| !it.starts_with(char::is_whitespace));
+        self.flow_depth > 0 && (plain.starts_with('?') || has_close_colon)
     }
 
     /// Writes the value that begins with `event`.
@@ -116,7 +151,9 @@ impl<'a> Converter<'a> {
         let name = scalar(key)?;
         let name = match serde_json::from_str(&name) {
             Ok(Value::String(_)) => name,
-            Ok(other) if other.is_boolean() || other.is_i64() => format!("\"{name}\""),
+            Ok(other) if other.is_boolean() || (other.is_i64() && is_integer(key)) => {
+                format!("\"{name}\"")
+            }
             _ => return Err(unreadable(format!("the key {name:.64} needs quotes"))),
         };
         self.separated().json.extend(name.bytes().chain([b':']));
@@ -172,6 +209,12 @@ fn scalar(event: &Event) -> Result<String, Status> {
         ) => Some("false".into()),
         (_, ".nan" | ".NaN" | ".NAN") => return Err(not_finite(text)),
         _ if matches!(unsigned(text), ".inf" | ".Inf" | ".INF") => return Err(not_finite(text)),
+        // After a leading point, Go allows an underscore only between digits.
+        _ if text.starts_with('.') && text.contains('_') && number(text).is_some() => {
+            return Err(unreadable(format!(
+                "{text:.64} needs quotes, or no underscore"
+            )));
+        }
         _ => number(text),
     };
     Ok(typed.unwrap_or_else(|| Value::from(text).to_string()))
@@ -193,6 +236,11 @@ fn number(text: &str) -> Option<String> {
     let point = if fraction.is_empty() { "" } else { "." };
     let whole = whole.trim_start_matches('0');
     Some(format!("{sign}{whole:0>1}{point}{fraction}{exponent}"))
+}
+
+/// Go reads other whole numbers, such as `089`, as floats, and rounds those if they are keys.
+fn is_integer(key: &Event) -> bool {
+    (key.scalar()).is_some_and(|(text, _)| integer(&text.replace('_', "")).is_some())
 }
 
 fn integer(text: &str) -> Option<i128> {

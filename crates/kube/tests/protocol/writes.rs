@@ -374,6 +374,41 @@ fn a_strategic_patch_does_not_guess_how_an_unknown_list_is_merged() {
 }
 
 #[test]
+fn a_strategic_patch_that_replaces_a_missing_member_is_refused() {
+    let pod = json!({"spec": {"containers": [{"name": "a"}]}});
+    let patch = |spec| patch_pod(STRATEGIC, json!({"spec": spec}), &pod);
+    let whole = json!({"$patch": "replace", "runAsUser": 1});
+    let containers = json!([{"name": "b", "securityContext": whole}]);
+    for spec in [
+        json!({"securityContext": whole}),
+        json!({"initContainers": containers}),
+        json!({"initContainers": containers, "$setElementOrder/initContainers": [{"name": "b"}]}),
+    ] {
+        assert_eq!(patch(spec).unwrap_err().code, 400);
+    }
+    for nothing in [json!({"$patch": "replace"}), json!({"$patch": "delete"})] {
+        let outcome = patch(json!({"securityContext": nothing})).unwrap();
+        assert_eq!(outcome.object["spec"].get("securityContext"), None);
+    }
+}
+
+#[test]
+fn yaml_that_go_reads_otherwise_is_refused() {
+    let catalog = Catalog::new("/registry/", "").unwrap();
+    let code = |value: &str| {
+        let write = Write::parse(&catalog, "PUT", POD, "", "", "application/yaml").unwrap();
+        let body = format!("é: [é]\na:\n  {value}\n");
+        write.with_body(body.as_bytes(), 1).err().map(|it| it.code)
+    };
+    for bad in "[x:] [x:,] {x:} [x\t:] [[],?a] {?a} .7_ {0899999999999}".split(' ') {
+        assert_eq!(code(bad), Some(400), "{bad}");
+    }
+    for good in "['x:'] [x:y] {x:\t} {'x':} {'x':[]} x: ?a ['?a'] .7 7_0 ._a {010}".split(' ') {
+        assert_eq!(code(good), None, "{good}");
+    }
+}
+
+#[test]
 fn yaml_can_neither_multiply_a_body_nor_round_a_number() {
     let catalog = Catalog::new("/registry/", "").unwrap();
     let code = |body: &str| {

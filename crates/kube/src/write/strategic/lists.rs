@@ -7,7 +7,8 @@ use std::mem::discriminant;
 use serde_json::Value;
 
 use super::{
-    Members, PATCH, SET_ORDER, has_directive, inapplicable, remove_inside, unknown_directive,
+    Members, PATCH, SET_ORDER, has_directive, inapplicable, refuse_replacements, remove_inside,
+    unknown_directive,
 };
 use crate::protobuf::{MemberRule, PatchStrategy};
 use crate::status::Status;
@@ -130,6 +131,7 @@ pub(super) fn merge_in_order(
         }
         (None, Some(patch)) => {
             let mut items = Value::Array(patch);
+            refuse_replacements(name, &items)?;
             remove_inside(&mut items, has_directive, |_| false);
             as_list(items)?
         }

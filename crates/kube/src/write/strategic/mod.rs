@@ -79,13 +79,37 @@ fn merge_member(
         (Some(Value::Array(old)), Value::Array(new)) => {
             lists::merge(old, new, rule_for(message, &name)?, budget)?;
         }
-        (_, new) if new.is_null() || has_directive(&new) => drop(object.remove(&name)),
         (_, mut new) => {
-            remove_inside(&mut new, has_directive, Value::is_null);
-            object.insert(name, new);
+            refuse_replacements(&name, &new)?;
+            if new.is_null() || has_directive(&new) {
+                object.remove(&name);
+            } else {
+                remove_inside(&mut new, has_directive, Value::is_null);
+                object.insert(name, new);
+            }
         }
     }
     Ok(())
+}
+
+/// For a `new` value that the object has nothing to merge with. kube-apiserver drops what would replace a
+/// missing member, but stores it if it had filled that member in by default, and we cannot tell which.
+fn refuse_replacements(name: &str, new: &Value) -> Result<(), Status> {
+    match new {
+        Value::Object(members) if has_directive(new) => {
+            match members.len() == 1 || new[PATCH] == "delete" {
+                true => Ok(()),
+                false => Err(Status::bad_request(format!(
+                    "the object has no {name:.128} to replace: send that part without {PATCH}"
+                ))),
+            }
+        }
+        Value::Object(members) => {
+            (members.iter()).try_for_each(|(name, it)| refuse_replacements(name, it))
+        }
+        Value::Array(items) => (items.iter()).try_for_each(|it| refuse_replacements(name, it)),
+        _ => Ok(()),
+    }
 }
 
 fn retain_members(object: &mut Members, patch: &mut Members) -> Result<(), Status> {
