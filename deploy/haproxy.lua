@@ -170,12 +170,27 @@ local function close_connections(name, cache)
     end
 end
 
+-- HAProxy's checks do this for haproxy-control-plane.cfg, but a reload ends them in the process that keeps the older
+-- connections. Its clients have kube-apiserver to go to, so it does not matter whether another cache answers.
+local function close_older_connections_of_control_plane(cache)
+    local section = core.backends["control-plane"]
+    for _, server in pairs(section and core.get_info().Stopping == 1 and section.servers or {}) do
+        if server:get_addr() == cache.server:get_addr() then
+            server:shut_sess()
+        end
+    end
+end
+
 local function watch_silences()
     while not is_finished() do
         core.msleep(PERIOD_MS)
         for name, cache in pairs(caches) do
-            if cache.wait and has_waited_too_long(cache.wait) then
+            local wait = cache.wait
+            if wait and has_waited_too_long(wait) then
                 close_connections(name, cache)
+            end
+            if wait and wait.periods >= PERIODS_OF_ANOTHER then
+                close_older_connections_of_control_plane(cache)
             end
         end
         for _, cache in pairs(caches) do

@@ -138,10 +138,20 @@ listen other
 	require.Contains(t, refusal, "refused its new configuration")
 
 	caches := strings.Join(harness.Addresses(plane.StartCaches(2)), ",")
-	for _, percent := range []int{30, 100, 0} {
+	configure := func(apiservers string, percent int) {
 		text := harness.MustRun(t, "", harness.TidemarkProgram(), "balancer", "config", "--listen", address, "--caches", caches,
-			"--apiservers", plane.URL(), "--percent", fmt.Sprint(percent), "--lua", harness.InRepository("deploy/haproxy.lua"))
+			"--apiservers", apiservers, "--percent", fmt.Sprint(percent), "--lua", harness.InRepository("deploy/haproxy.lua"))
 		require.NoError(t, os.WriteFile(file, []byte(text+"\n"), 0o600))
+	}
+	watches := fleet.watches.Load()
+	configure(balancerAddress(), 30)
+	refusal, err = harness.Run(t, "", reload...)
+	require.Error(t, err)
+	require.Contains(t, refusal, "no server of apiservers passes its checks")
+	require.Equal(t, watches, fleet.watches.Load(), "nodes were moved")
+
+	for _, percent := range []int{30, 100, 0} {
+		configure(plane.URL(), percent)
 		drained := harness.MustRun(t, "", reload...)
 		assert.Contains(t, drained, fmt.Sprintf("of %d nodes", nodes))
 		awaitNextRound()

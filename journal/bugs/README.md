@@ -1122,3 +1122,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache whose read of etcd had stalled took nothing from a peer that had a whole copy](stalled_origin_blocks_whole_peer.md)
 - [Large transactions ended leases that were renewed on time](large_txn_ends_leases.md)
 - [A suspended member of 0.7.0 cannot return with that release](suspended_old_member_cannot_return.md) (**open**)
+- [A strategic merge patch was confirmed, and its `$patch: replace` was dropped](replace_of_defaulted_member_is_dropped.md)
+- [A few unquoted YAML scalars were stored otherwise than by kube-apiserver](yaml_flow_scalar_is_read_otherwise.md)
+- [With `--anonymous-auth=false`, the first step of the cut-over cut off the fleet](cut_over_without_anonymous_cuts_fleet.md)
+- [After a reload of the balancer, a frozen cache ended the scheduler](second_port_keeps_frozen_cache_after_reload.md)
+- [HAProxy refused the balancer's file for caches with IPv6 addresses](balancer_config_for_ipv6_is_refused.md)

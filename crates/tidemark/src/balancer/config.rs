@@ -7,6 +7,7 @@ use anyhow::ensure;
 
 use tidemark_net::resolve_address;
 
+use super::routes::{ALL_DIRECT, SOME_DIRECT};
 use crate::config::REQUEST;
 
 const EXAMPLE: &str = include_str!("../../../../deploy/haproxy.cfg");
@@ -67,10 +68,8 @@ fn render(options: &Options) -> String {
                 // The example's own words go first, so that no address of the caller's is taken for one.
                 let line = line.replace("cache-1", &format!("cache-{nth}"));
                 let line = line.replace("agent-port 7420", &format!("agent-port {}", cache.port()));
-                let line = line.replace(
-                    "agent-addr 10.0.0.4",
-                    &format!("agent-addr {}", host(cache)),
-                );
+                let line =
+                    line.replace("agent-addr 10.0.0.4", &format!("agent-addr {}", cache.ip()));
                 line.replacen(" 10.0.0.4:7420", &format!(" {cache}"), 1)
             }));
         } else if !line.contains("cache-2") && !line.contains("cache-3") {
@@ -79,33 +78,35 @@ fn render(options: &Options) -> String {
         }
     }
     match options.percent {
-        Some(percent) => {
+        Some(percent @ ..100) => {
             let rest = direct_route(percent, &options.apiservers) + NEXT_SECTION;
             text.replacen(NEXT_SECTION, &rest, 1)
         }
-        None => text,
+        _ => text,
     }
-}
-
-/// HAProxy would take an IPv6 address's last group for a port, unless a colon follows.
-fn host(server: &SocketAddr) -> String {
-    format!("{}{}", server.ip(), if server.is_ipv6() { ":" } else { "" })
 }
 
 /// kube-apiserver rejects the header that caches get, so it has a section of its own.
 fn direct_route(percent: u8, apiservers: &[SocketAddr]) -> String {
     let servers = (1..).zip(apiservers);
     let servers = servers.map(|(nth, it)| format!("    server apiserver-{nth} {it}\n"));
+    let name = if percent == 0 {
+        ALL_DIRECT
+    } else {
+        SOME_DIRECT
+    };
     format!(
         "
     # {percent}% of the addresses go to the caches.
-    use_backend apiservers if {{ src,crc32,mod(100) ge {percent} }}
+    use_backend {name} if {{ src,crc32,mod(100) ge {percent} }}
 
-backend apiservers
+backend {name}
     balance leastconn
     retries 3
     option redispatch 1
     option httpchk GET /readyz
+    # With --anonymous-auth=false, kube-apiserver tells only that it is running.
+    http-check expect status 200,401
     # Only the checks skip verification. Clients still verify kube-apiserver's certificate themselves.
     default-server check check-ssl verify none inter 1s fall 3 rise 2
 {}",

@@ -2,6 +2,7 @@
 
 mod config;
 mod reload;
+mod routes;
 
 #[derive(clap::Subcommand)]
 pub enum Balancer {

@@ -13,14 +13,17 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use tidemark_net::resolve_address;
 
+use super::routes::route_without_server;
 use crate::config::REQUEST;
 
 /// A worker lists 100,000 connections well within this.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// A new worker has checked each server several times by then.
+const PATIENCE_WITH_CHECKS: Duration = Duration::from_secs(10);
 const RELOAD_POLL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL_SECONDS: usize = 10;
 
@@ -47,7 +50,9 @@ struct Session {
 pub async fn run(options: &Options) -> anyhow::Result<()> {
     let socket = &options.master_socket;
     let mut nodes = BTreeMap::<IpAddr, Vec<Session>>::new();
-    for worker in reload(socket).await? {
+    let old_workers = reload(socket).await?;
+    await_servers(socket).await?;
+    for worker in old_workers {
         let sessions = ask(socket, &format!("@!{worker} show sess")).await?;
         for (id, source) in sessions.lines().filter_map(id_and_source) {
             let session = Session { worker, id };
@@ -71,6 +76,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
             writeln!(stdout(), "{} nodes to go", nodes.len() - done)?;
         }
         turns.tick().await;
+        await_servers(socket).await?;
         for session @ Session { worker, id } in sessions {
             // It may have ended meanwhile, and HAProxy reuses ids.
             if is_at_our_port(options, session).await? {
@@ -89,6 +95,20 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         stdout(),
         "closed {closed} connections of {nodes} nodes, which came to {listen} before the reload"
     )?)
+}
+
+/// A working connection must not be closed while the new worker has nowhere to send the next one.
+async fn await_servers(socket: &Path) -> anyhow::Result<()> {
+    let deadline = Instant::now() + PATIENCE_WITH_CHECKS;
+    while let Some(route) = route_without_server(&ask(socket, "@1 show stat").await?) {
+        ensure!(
+            Instant::now() < deadline,
+            "HAProxy has reloaded, but no server of {route} passes its checks, so the remaining nodes keep their \
+             connections. New ones may fail: mend that or put the earlier file back, and run this again"
+        );
+        sleep(RELOAD_POLL).await;
+    }
+    Ok(())
 }
 
 async fn is_at_our_port(
