@@ -20,12 +20,13 @@ const usage = `usage:
   audit record -stores URL,.. -cache-http URL,.. [-edges URL,..] [-for 10m]        load an empty cluster that others break
   audit faults -tidemark BINARY [-set short|long] [-only SCENARIO] [-seed N]       start clusters here, and break them
   audit check FILE                                                                 judge a saved record again
-  audit plant FILE                                                                 plant faults in one, and demand that each is caught`
+  audit plant FILE                                                                 plant faults in one, and demand that each is caught
+  audit plant-fleet -tidemark BINARY                                               do the same with small fleets, which keep no record`
 
 var errBroken = errors.New("the check failed")
 
 func main() {
-	commands := map[string]func([]string) error{"record": recordCommand, "faults": faultsCommand, "check": checkCommand, "plant": plantCommand}
+	commands := map[string]func([]string) error{"record": recordCommand, "faults": faultsCommand, "check": checkCommand, "plant": plantCommand, "plant-fleet": plantFleetCommand}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)
 		os.Exit(2)

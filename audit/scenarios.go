@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -11,11 +13,14 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"tidemark/audit/check"
 	"tidemark/audit/faults"
+	"tidemark/audit/fleet"
 	"tidemark/audit/plant"
 	"tidemark/audit/record"
 )
@@ -37,16 +42,22 @@ func faultsCommand(arguments []string) error {
 
 	var ran, failed atomic.Int32
 	var running sync.WaitGroup
-	slots := make(chan struct{}, max(1, *jobs))
+	slotCount := int64(max(1, *jobs))
+	slots := semaphore.NewWeighted(slotCount)
 	for _, s := range faults.Sets[*set] {
 		if *only != "" && !slices.Contains(strings.Split(*only, ","), s.Name) {
 			continue
 		}
 		s.From, s.Repository = *from, *repository
 		ran.Add(1)
-		slots <- struct{}{}
+		// A fleet at full size takes most of a machine, and of a process's open files, so it runs alone.
+		share := int64(1)
+		if s.IsFullSize() {
+			share = slotCount
+		}
+		_ = slots.Acquire(context.Background(), share) // It cannot fail.
 		running.Go(func() {
-			defer func() { <-slots }()
+			defer slots.Release(share)
 			directory := filepath.Join(*out, fmt.Sprintf("%s-%s-%d", *set, s.Name, *seed))
 			verdict, err := runScenario(s, *binary, directory, *seed)
 			if err != nil || !verdict.Passed() {
@@ -72,6 +83,9 @@ func runScenario(s faults.Scenario, binary, directory string, seed uint64) (chec
 	if err := errors.Join(os.RemoveAll(directory), os.MkdirAll(directory, 0o755)); err != nil {
 		return check.Verdict{}, err
 	}
+	if s.HasFleet() {
+		return s.RunFleet(binary, directory, seed)
+	}
 	r, err := s.Run(binary, directory, seed)
 	if err != nil {
 		return check.Verdict{}, err
@@ -95,29 +109,52 @@ func plantCommand(arguments []string) error {
 	} else if len(sound.Edges) > 0 {
 		faults = plant.EdgeFaults
 	}
-	outcomes := make([]string, len(faults))
+	return demandCatches(len(faults), func(i int) (planted, error) {
+		r, err := record.Load(arguments[0])
+		if err != nil || !faults[i].Plant(r) {
+			return planted{}, cmp.Or(err, fmt.Errorf("no place for the fault that %s", faults[i].Name))
+		}
+		return planted{faults[i].Name, faults[i].Breaks, check.Check(r)}, nil
+	})
+}
+
+// plantFleetCommand gives each fault a small fleet of its own, with no other fault.
+func plantFleetCommand(arguments []string) error {
+	flags := flag.NewFlagSet("plant-fleet", flag.ExitOnError)
+	binary := flags.String("tidemark", "target/release/tidemark", "the `binary` that serves the fleets")
+	out := flags.String("out", "target/audit", "`directory` for the logs")
+	_ = flags.Parse(arguments) // It exits on an error.
+	return demandCatches(len(plant.FleetFaults), func(i int) (planted, error) {
+		fault := plant.FleetFaults[i]
+		s := faults.Scenario{Members: 1, Fleet: fleet.Size{Objects: 2000, PaddingBytes: 200, Agents: 80}, Edits: true, WritesPerSecond: 200, Length: 4 * time.Second, Tamper: fault.Tamper}
+		verdict, err := runScenario(s, *binary, filepath.Join(*out, fmt.Sprint("planted-fleet-", i)), 1)
+		return planted{fault.Name, fault.Breaks, verdict}, err
+	})
+}
+
+// planted is a fault, the promise that it breaks, and what the checker made of it.
+type planted struct {
+	name    string
+	breaks  check.Promise
+	verdict check.Verdict
+}
+
+func demandCatches(count int, try func(i int) (planted, error)) error {
 	var planting errgroup.Group
 	planting.SetLimit(min(8, runtime.NumCPU()))
-	for i, fault := range faults {
+	for i := range count {
 		planting.Go(func() error {
-			r, err := record.Load(arguments[0])
-			switch {
-			case err != nil:
+			p, err := try(i)
+			if err != nil {
 				return err
-			case !fault.Plant(r):
-				outcomes[i] = "NO PLACE FOR IT"
-			case len(check.Check(r).Violations[fault.Breaks]) == 0:
-				outcomes[i] = "MISSED"
-			default:
-				outcomes[i] = "caught"
-				return nil
 			}
-			return errBroken
+			if len(p.verdict.Violations[p.breaks]) == 0 {
+				fmt.Printf("MISSED: %s (%s)\n", p.name, p.breaks)
+				return errBroken
+			}
+			fmt.Printf("caught: %s (%s)\n", p.name, p.breaks)
+			return nil
 		})
 	}
-	err = planting.Wait()
-	for i, fault := range faults {
-		fmt.Printf("%s: %s (%s)\n", outcomes[i], fault.Name, fault.Breaks)
-	}
-	return err
+	return planting.Wait()
 }

@@ -44,6 +44,8 @@ type Verdict struct {
 	Joins struct{ All, Struck int }
 	// Gateway counts answers from memory, versions compared with kube-apiserver's, and reads during a ban.
 	Gateway struct{ FromMemory, Versions, Banned int }
+	// Fleet counts the load at size: its watchers, the objects in its reads, and its median writes a second.
+	Fleet struct{ Watchers, Objects, Resumes, TooOld, MedianWrites int }
 }
 
 type checker struct {
@@ -113,6 +115,9 @@ func (v Verdict) String() string {
 		return text.String() + fmt.Sprintf("%d requests answered and %d unknown, of which %d took effect", v.Acknowledged, v.Unknown, v.Effective)
 	}
 	fmt.Fprintf(&text, "%d writes acknowledged and %d unknown, %d reads, %d events, %d progress marks", v.Acknowledged, v.Unknown, v.Reads, v.Events, v.Progress)
+	if f := v.Fleet; f.Watchers > 0 {
+		return text.String() + fmt.Sprintf("; fleet: %d watchers, %d objects read, %d resumes, %d too old, a median of %d writes a second", f.Watchers, f.Objects, f.Resumes, f.TooOld, f.MedianWrites)
+	}
 	fmt.Fprintf(&text, "; client-go: %d events, %d contents", v.Stock.Events, v.Stock.Contents)
 	if early := v.Early; early.Gets+early.NodeLists+early.Resumes > 0 {
 		fmt.Fprintf(&text, "; before a copy was done: %d gets, %d nodes' lists, %d resumes", early.Gets, early.NodeLists, early.Resumes)

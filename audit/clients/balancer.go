@@ -7,6 +7,8 @@ import (
 	"net/url"
 	"sync"
 	"time"
+
+	"tidemark/audit/load"
 )
 
 // balancer is the way from a stock client to the caches. It takes any that answers, and breaks most watches
@@ -23,7 +25,7 @@ func (r *run) newBalancer(rng *rand.Rand) *balancer {
 
 func (b *balancer) RoundTrip(request *http.Request) (response *http.Response, err error) {
 	b.lock.Lock()
-	order, client := b.rng.Perm(len(b.CacheHTTP)), pick(b.rng, b.httpClients...)
+	order, client := b.rng.Perm(len(b.CacheHTTP)), load.Pick(b.rng, b.httpClients...)
 	broken := b.breakSoon(b.rng, nil)
 	b.lock.Unlock()
 	for _, i := range order {

@@ -16,6 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	core "k8s.io/api/core/v1"
 
+	"tidemark/audit/load"
 	. "tidemark/audit/record"
 )
 
@@ -30,19 +31,19 @@ type editing struct {
 func (r *run) recordEdits(during func()) {
 	e := &editing{run: r}
 	r.record.Edited = &Edited{Changes: map[int64]Change{}, EtcdRestarts: r.EtcdRestarts}
-	witnesses, editors := r.newCrew(), r.newCrew()
+	witnesses, editors := r.crews.New(), r.crews.New()
 	for _, s := range r.servers[:len(r.Stores)] {
 		after := r.record.Base
-		witnesses.repeat(50*time.Millisecond, func(ctx context.Context, _ *rand.Rand) { e.witness(ctx, s, &after) })
+		witnesses.Repeat(50*time.Millisecond, func(ctx context.Context, _ *rand.Rand) { e.witness(ctx, s, &after) })
 	}
 	// Each server has editors of its own, so that requests are waiting at it when it thaws or is cut off.
 	for i := range writers {
-		editors.repeat(writers*time.Second/time.Duration(r.WritesPerSecond), func(_ context.Context, rng *rand.Rand) {
-			e.send(pick(rng, r.httpClients...), e.draw(rng, r.CacheHTTP[i%len(r.CacheHTTP)]))
+		editors.Repeat(writers*time.Second/time.Duration(r.WritesPerSecond), func(_ context.Context, rng *rand.Rand) {
+			e.send(load.Pick(rng, r.httpClients...), e.draw(rng, r.CacheHTTP[i%len(r.CacheHTTP)]))
 		})
 	}
 	during()
-	editors.stop()
+	editors.Stop()
 	await := r.awaiter()
 	for _, url := range r.CacheHTTP {
 		await("a write through "+url, func() bool {
@@ -51,13 +52,13 @@ func (r *run) recordEdits(during func()) {
 		})
 	}
 	await("the witnesses", func() bool { return r.witnessed.Load() >= r.acknowledged.Load() })
-	witnesses.stop()
+	witnesses.Stop()
 }
 
 func (e *editing) draw(rng *rand.Rand, url string) Edit {
 	edit := Edit{
 		Exchange: Exchange{Server: url, HTTP: true},
-		Action:   pick(rng, Create, Update, Update, Update, Append, Append, Append, Annotate, Annotate, Annotate, Look, pick(rng, Remove, Look)),
+		Action:   load.Pick(rng, Create, Update, Update, Update, Append, Append, Append, Annotate, Annotate, Annotate, Look, load.Pick(rng, Remove, Look)),
 		Name:     fmt.Sprint("pod-", rng.IntN(1+rng.IntN(editedPods))),
 		Text:     fmt.Sprint(e.values.Add(1)),
 	}
@@ -116,7 +117,7 @@ func (e *editing) send(client *http.Client, edit Edit) int {
 	case edit.Code < http.StatusMultipleChoices && edit.Action != Remove:
 		edit.Answer = e.parse(answer)
 		e.lastSeen.Store(edit.Name, edit.Answer)
-		raise(&e.acknowledged, edit.Answer.Revision)
+		load.Raise(&e.acknowledged, edit.Answer.Revision)
 	case edit.Code == http.StatusGatewayTimeout:
 		edit.Outcome = Unknown
 	case edit.Code != http.StatusOK && edit.Code != http.StatusNotFound && edit.Code != http.StatusConflict:
@@ -157,7 +158,7 @@ func (e *editing) witness(ctx context.Context, s *server, after *int64) {
 			if known && (first.Name != change.Name || first.Pod != change.Pod) {
 				e.breach("revision %d is %+v at %s, and %+v at another member", *after, change, s.url, first)
 			}
-			raise(&e.witnessed, *after)
+			load.Raise(&e.witnessed, *after)
 		}
 	}
 }

@@ -6,16 +6,13 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/status"
 
+	"tidemark/audit/load"
 	. "tidemark/audit/record"
 )
 
@@ -29,23 +26,15 @@ type server struct {
 }
 
 func connect(url string, cache bool) (*server, error) {
-	client, err := clientv3.New(clientv3.Config{
-		Endpoints: []string{url}, Logger: zap.NewNop(),
-		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second,
-		// A server is most likely to be wrong just after it starts, so come back quickly.
-		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, MaxDelay: 100 * time.Millisecond},
-			MinConnectTimeout: requestTimeout,
-		})},
-	})
+	client, err := load.Dial(url)
 	return &server{Client: client, url: url, cache: cache}, err
 }
 
 // anyServer prefers one that works, so that one dead node does not take the load away from the rest.
 func (r *run) anyServer(rng *rand.Rand) *server {
-	s := pick(rng, r.servers...)
+	s := load.Pick(rng, r.servers...)
 	for tries := 0; tries < 8 && (s.failing.Load() || s.writing.Load() >= 2) && rng.IntN(50) > 0; tries++ {
-		s = pick(rng, r.servers...)
+		s = load.Pick(rng, r.servers...)
 	}
 	return s
 }
@@ -103,8 +92,8 @@ func outcomeOf(err error) string {
 }
 
 func (r *run) readEtcd(ctx context.Context, rng *rand.Rand, s *server) {
-	read := Read{Freshness: pick(rng, Consistent, Consistent, Consistent, Any, Exact)}
-	read.Span = pick(rng, keyIn(rng, Hot).Span(), keyIn(rng, Hot).Span(), keyIn(rng, Everything).Span(), hotNamespace(rng), Leased, Quiet, Outside)
+	read := Read{Freshness: load.Pick(rng, Consistent, Consistent, Consistent, Any, Exact)}
+	read.Span = load.Pick(rng, keyIn(rng, Hot).Span(), keyIn(rng, Hot).Span(), keyIn(rng, Everything).Span(), hotNamespace(rng), Leased, Quiet, Outside)
 	if rng.IntN(200) == 0 {
 		read.Span = Pods
 	}

@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"tidemark/audit/load"
 	. "tidemark/audit/record"
 )
 
@@ -46,7 +47,7 @@ func (r *run) witness(ctx context.Context, s *server) {
 				r.lastMod[event.Key].Store(event.Mod)
 			}
 		}
-		raise(&r.witnessed, revision)
+		load.Raise(&r.witnessed, revision)
 	})
 }
 
@@ -56,11 +57,11 @@ func (r *run) etcdWatcher(number int, patient bool) func(context.Context, *rand.
 	at := r.newPosition(fmt.Sprintf("etcd watcher %d", number))
 	return func(ctx context.Context, rng *rand.Rand) {
 		w := Watch{Filter: Filter{Span: span}, After: at.Load()}
-		s, limit := pick(rng, r.servers...), time.Duration(200+rng.IntN(8000))*time.Millisecond
+		s, limit := load.Pick(rng, r.servers...), time.Duration(200+rng.IntN(8000))*time.Millisecond
 		if patient {
 			s, limit = r.servers[len(r.servers)-1-number%min(3, len(r.servers))], patientWatch
 		} else if !r.settling.Load() {
-			w.After = pick(rng, w.After, w.After, w.After, 0, r.pastRevision(rng), r.acknowledged.Load()+rng.Int64N(50))
+			w.After = load.Pick(rng, w.After, w.After, w.After, 0, r.pastRevision(rng), r.acknowledged.Load()+rng.Int64N(50))
 		}
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
@@ -140,6 +141,6 @@ func (r *run) watchBare(ctx context.Context, s *server, w *Watch, reached func(i
 
 func every(ctx context.Context, period time.Duration, action func() error) {
 	for ctx.Err() == nil && action() == nil {
-		sleep(ctx, period)
+		load.Sleep(ctx, period)
 	}
 }

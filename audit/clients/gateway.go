@@ -21,6 +21,7 @@ import (
 	"k8s.io/client-go/kubernetes/scheme"
 	"k8s.io/client-go/rest"
 
+	"tidemark/audit/load"
 	. "tidemark/audit/record"
 )
 
@@ -35,31 +36,29 @@ type ControlPlane struct {
 	admins []*kubernetes.Clientset // One for each kube-apiserver.
 }
 
-const revisionHeader = "Tidemark-Revision"
-
-func (r *run) prepareGateway(witnesses *crew) {
+func (r *run) prepareGateway(witnesses *load.Crew) {
 	r.record.Gateway = newGatewayRecord()
 	r.httpClients = everyKindOfClient(r.Gateway.Certify(controller))
 	for _, url := range r.Gateway.APIServers {
 		r.Gateway.admins = append(r.Gateway.admins, kubernetes.NewForConfigOrDie(&rest.Config{
-			Host: url, Transport: transport(true, false, r.Gateway.Certify("admin", "system:masters")), QPS: -1, Timeout: requestTimeout,
+			Host: url, Transport: load.Transport(true, false, r.Gateway.Certify("admin", "system:masters")), QPS: -1, Timeout: requestTimeout,
 		}))
 	}
-	witnesses.repeat(20*time.Millisecond, r.askHowShown)
+	witnesses.Repeat(20*time.Millisecond, r.askHowShown)
 }
 
-func (r *run) startGatewayClients(watchers, loaders *crew) {
+func (r *run) startGatewayClients(watchers, loaders *load.Crew) {
 	for i := range stockClients {
-		watchers.repeat(50*time.Millisecond, r.stockClient(i))
+		watchers.Repeat(50*time.Millisecond, r.stockClient(i))
 	}
 	r.startMachines(watchers)
 	for range writers {
-		loaders.repeat(writers*time.Second/time.Duration(r.WritesPerSecond), r.writePod)
+		loaders.Repeat(writers*time.Second/time.Duration(r.WritesPerSecond), r.writePod)
 	}
 	for _, url := range r.CacheHTTP {
 		for range 4 {
-			loaders.repeat(50*time.Millisecond, func(ctx context.Context, rng *rand.Rand) {
-				span := pick(rng, keyIn(rng, Hot).Span(), hotNamespace(rng))
+			loaders.Repeat(50*time.Millisecond, func(ctx context.Context, rng *rand.Rand) {
+				span := load.Pick(rng, keyIn(rng, Hot).Span(), hotNamespace(rng))
 				if rng.IntN(100) == 0 {
 					span = Pods
 				}
@@ -69,7 +68,7 @@ func (r *run) startGatewayClients(watchers, loaders *crew) {
 	}
 	r.startSuspects(loaders)
 	if r.CompactEvery > 0 {
-		loaders.repeat(r.CompactEvery, r.compact)
+		loaders.Repeat(r.CompactEvery, r.compact)
 	}
 }
 
@@ -82,7 +81,7 @@ func (r *run) writePod(_ context.Context, rng *rand.Rand) {
 	case n < 25:
 		r.write(r.anyServer(rng), Write{Then: []Op{{Verb: Delete, Span: key.Span()}}})
 	case n < 30 || n < 70 && r.lastMod[key].Load() == 0:
-		r.createPod(pick(rng, r.httpClients...), pick(rng, r.CacheHTTP...), key)
+		r.createPod(load.Pick(rng, r.httpClients...), load.Pick(rng, r.CacheHTTP...), key)
 	default:
 		r.write(r.anyServer(rng), Write{Then: []Op{r.put(key)}})
 	}
@@ -100,7 +99,7 @@ func (r *run) createPod(client *http.Client, server string, key Key) {
 	answer, response := r.exchange(client, request, "create")
 	if created, ok := answer.(*corev1.Pod); ok {
 		w.Outcome, w.Succeeded, w.Revision, w.Results = Acknowledged, true, revisionOf(created.ResourceVersion), [][]Item{nil}
-		raise(&r.acknowledged, w.Revision)
+		load.Raise(&r.acknowledged, w.Revision)
 	} else if response != nil && response.StatusCode/100 == 4 {
 		w.Outcome = Refused
 	}
@@ -131,7 +130,7 @@ func (r *run) exchange(client *http.Client, request *http.Request, what string) 
 
 // noteWay tells whether a cache in front of kube-apiserver gave an answer itself, and counts those.
 func (r *run) noteWay(request *http.Request, response *http.Response) bool {
-	if r.Gateway == nil || response.Header.Get(revisionHeader) == "" {
+	if r.Gateway == nil || response.Header.Get(load.RevisionHeader) == "" {
 		return false
 	}
 	r.mutex.Lock()
@@ -152,7 +151,7 @@ func (r *run) fetchPods(ctx context.Context, client *http.Client, address string
 	if answer == nil {
 		return read, "", false
 	}
-	read.Return, read.Revision, read.Items, read.Count = r.now(), revisionOf(response.Header.Get(revisionHeader)), nil, -1
+	read.Return, read.Revision, read.Items, read.Count = r.now(), revisionOf(response.Header.Get(load.RevisionHeader)), nil, -1
 	read.Undated = single && read.Revision == 0
 	var token string
 	switch answer := answer.(type) {
@@ -180,7 +179,7 @@ func (r *run) fetchPods(ctx context.Context, client *http.Client, address string
 
 // settleGateway demands that every cache answers from memory again. A watch that is passed on gets few
 // bookmarks, so it ends with writes that concern every watcher.
-func (r *run) settleGateway(await awaiter) (last int64) {
+func (r *run) settleGateway(await load.Awaiter) (last int64) {
 	r.awaitWrites(await)
 	for _, url := range r.CacheHTTP {
 		await("a consistent get from the memory of "+url, func() bool {

@@ -17,8 +17,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
+	"tidemark/audit/load"
 	. "tidemark/audit/record"
 )
 
@@ -26,20 +26,9 @@ var selectors = slices.Sorted(maps.Keys(LabelSelectors))
 
 func everyKindOfClient(identity *tls.Config) (clients []*http.Client) {
 	for i := range 4 {
-		clients = append(clients, &http.Client{Transport: transport(i >= 2, i%2 == 0, identity)})
+		clients = append(clients, &http.Client{Transport: load.Transport(i >= 2, i%2 == 0, identity)})
 	}
 	return clients
-}
-
-func transport(http2, gzip bool, identity *tls.Config) *http.Transport {
-	var protocols http.Protocols
-	protocols.SetHTTP1(!http2)
-	protocols.SetHTTP2(http2)
-	protocols.SetUnencryptedHTTP2(http2)
-	return &http.Transport{
-		Protocols: &protocols, DisableCompression: !gzip, MaxIdleConnsPerHost: 16, TLSClientConfig: identity.Clone(), TLSHandshakeTimeout: 10 * time.Second,
-		HTTP2: &http.HTTP2Config{SendPingTimeout: 3 * time.Second, PingTimeout: 3 * time.Second},
-	}
 }
 
 // scope gives the path that serves a filter, and its selectors. A page's filter may begin inside its scope.
@@ -69,9 +58,9 @@ func scope(f Filter) (string, url.Values) {
 func randomFilter(rng *rand.Rand, span Span) Filter {
 	f := Filter{Span: span}
 	if span.Len() > 1 && rng.IntN(3) > 0 {
-		f.Labels = pick(rng, selectors...)
+		f.Labels = load.Pick(rng, selectors...)
 		if span != Quiet {
-			f.Node = pick(rng, "", "", "n0", "n1")
+			f.Node = load.Pick(rng, "", "", "n0", "n1")
 		}
 	}
 	return f
@@ -142,7 +131,7 @@ func revisionOf(text string) int64 {
 }
 
 func (r *run) readHTTP(ctx context.Context, rng *rand.Rand, server string) {
-	span := pick(rng, keyIn(rng, Hot).Span(), keyIn(rng, Hot).Span(), hotNamespace(rng), hotNamespace(rng), Leased, Quiet)
+	span := load.Pick(rng, keyIn(rng, Hot).Span(), keyIn(rng, Hot).Span(), hotNamespace(rng), hotNamespace(rng), Leased, Quiet)
 	if rng.IntN(150) == 0 {
 		span = Pods
 	} else if rng.IntN(20) == 0 {
@@ -154,17 +143,17 @@ func (r *run) readHTTP(ctx context.Context, rng *rand.Rand, server string) {
 // readPages makes one read of any freshness, and follows its pages.
 func (r *run) readPages(ctx context.Context, rng *rand.Rand, server string, filter Filter) {
 	span := filter.Span
-	read := Read{Filter: filter, Freshness: pick(rng, Consistent, Consistent, Consistent, Any, AtLeast, Exact)}
+	read := Read{Filter: filter, Freshness: load.Pick(rng, Consistent, Consistent, Consistent, Any, AtLeast, Exact)}
 	if read.Freshness == Exact && span.Len() == 1 {
 		read.Freshness = AtLeast
 	}
 	if read.Freshness == AtLeast || read.Freshness == Exact {
-		read.Asked = pick(rng, r.pastRevision(rng), r.acknowledged.Load()+rng.Int64N(3))
+		read.Asked = load.Pick(rng, r.pastRevision(rng), r.acknowledged.Load()+rng.Int64N(3))
 	}
 	if span.Len() > 1 && read.Freshness != Any && rng.IntN(3) == 0 {
 		read.Limit = 1 + span.Len()/8 + rng.IntN(span.Len()/2)
 	}
-	client := pick(rng, r.httpClients...)
+	client := load.Pick(rng, r.httpClients...)
 	for page, token, ok := r.list(ctx, client, server, read); ok && token != ""; {
 		r.count("pages continued on any cache")
 		next := page
@@ -174,7 +163,7 @@ func (r *run) readPages(ctx context.Context, rng *rand.Rand, server string, filt
 		}
 		path, query := scope(read.Filter)
 		query.Set("continue", token)
-		page, token, ok = r.fetch(ctx, client, pick(rng, r.CacheHTTP...), path, query, next, false)
+		page, token, ok = r.fetch(ctx, client, load.Pick(rng, r.CacheHTTP...), path, query, next, false)
 	}
 }
 
@@ -235,7 +224,7 @@ func (r *run) fetch(ctx context.Context, client *http.Client, server, path strin
 		return read, "", false
 	}
 	r.countGzipped("lists", response, len(body))
-	read.Return, read.Revision = r.now(), revisionOf(response.Header.Get("Tidemark-Revision"))
+	read.Return, read.Revision = r.now(), revisionOf(response.Header.Get(load.RevisionHeader))
 	if !single && revisionOf(list.Metadata.ResourceVersion) != read.Revision {
 		r.breach("%s: revision %d in the header, %q in the list", address, read.Revision, list.Metadata.ResourceVersion)
 	}

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"tidemark/audit/load"
 	. "tidemark/audit/record"
 )
 
@@ -31,8 +32,8 @@ func (r *run) httpWatcher(number int, patient bool) func(context.Context, *rand.
 		}
 		limit := time.Duration(seconds+10) * time.Second
 		if !patient && !r.settling.Load() {
-			w.After = pick(rng, w.After, w.After, w.After, w.After, 0, r.pastRevision(rng))
-			limit = pick(rng, limit, limit, time.Duration(rng.IntN(2000))*time.Millisecond)
+			w.After = load.Pick(rng, w.After, w.After, w.After, w.After, 0, r.pastRevision(rng))
+			limit = load.Pick(rng, limit, limit, time.Duration(rng.IntN(2000))*time.Millisecond)
 		}
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
@@ -51,10 +52,10 @@ func (r *run) watchHTTP(ctx context.Context, rng *rand.Rand, w Watch, seconds in
 	} else if rng.IntN(4) > 0 {
 		query.Set("sendInitialEvents", "true")
 		query.Set("resourceVersionMatch", "NotOlderThan")
-		query.Set("resourceVersion", pick(rng, "", "0", strconv.FormatInt(r.pastRevision(rng), 10)))
+		query.Set("resourceVersion", load.Pick(rng, "", "0", strconv.FormatInt(r.pastRevision(rng), 10)))
 	}
-	w.Exchange = Exchange{Server: cmp.Or(w.Server, pick(rng, r.CacheHTTP...)), HTTP: true, Call: r.now()}
-	response := r.send(ctx, pick(rng, r.httpClients...), "HTTP watch", w.Server+path+"?"+query.Encode())
+	w.Exchange = Exchange{Server: cmp.Or(w.Server, load.Pick(rng, r.CacheHTTP...)), HTTP: true, Call: r.now()}
+	response := r.send(ctx, load.Pick(rng, r.httpClients...), "HTTP watch", w.Server+path+"?"+query.Encode())
 	if response == nil {
 		return
 	}

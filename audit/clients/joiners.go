@@ -7,15 +7,16 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tidemark/audit/load"
 	. "tidemark/audit/record"
 )
 
 // startJoiners keeps edges and starting caches joining slices, so that any fault falls inside some join.
-func (r *run) startJoiners(loaders *crew) {
+func (r *run) startJoiners(loaders *load.Crew) {
 	for _, url := range r.CacheHTTP {
 		for range 3 {
-			loaders.repeat(100*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readPages(ctx, rng, url, r.newShard(rng, url)) })
-			loaders.repeat(100*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.watchBriefly(ctx, rng, url) })
+			loaders.Repeat(100*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readPages(ctx, rng, url, r.newShard(rng, url)) })
+			loaders.Repeat(100*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.watchBriefly(ctx, rng, url) })
 		}
 	}
 }
@@ -32,7 +33,7 @@ func (r *run) newShard(rng *rand.Rand, server string) Filter {
 }
 
 // awaitShards asks for the latest shards again. A join that was lost with its stream would hold their readers for ever.
-func (r *run) awaitShards(await awaiter) {
+func (r *run) awaitShards(await load.Awaiter) {
 	for _, read := range r.shards[max(0, len(r.shards)-500):] {
 		await(fmt.Sprintf("a list of %+v from %s", read.Filter, read.Server), func() bool {
 			_, _, ok := r.list(context.Background(), r.httpClients[0], read.Server, read)
@@ -45,11 +46,11 @@ func (r *run) awaitShards(await awaiter) {
 func (r *run) watchBriefly(ctx context.Context, rng *rand.Rand, server string) {
 	ctx, cancel := context.WithTimeout(ctx, 3*requestTimeout)
 	defer cancel()
-	w := Watch{Exchange: Exchange{Server: server}, After: pick(rng, 0, r.pastRevision(rng))}
+	w := Watch{Exchange: Exchange{Server: server}, After: load.Pick(rng, 0, r.pastRevision(rng))}
 	if rng.IntN(2) == 0 {
 		w.Filter = r.newShard(rng, server)
 	} else {
-		w.Filter = pick(rng, Filter{Span: keyIn(rng, Hot).Span()}, Filter{Span: hotNamespace(rng), Node: pick(rng, "n0", "n1", "n2")})
+		w.Filter = load.Pick(rng, Filter{Span: keyIn(rng, Hot).Span()}, Filter{Span: hotNamespace(rng), Node: load.Pick(rng, "n0", "n1", "n2")})
 	}
 	r.watchHTTP(ctx, rng, w, 1, &position{}, false)
 }

@@ -12,6 +12,7 @@ import (
 
 	"k8s.io/apimachinery/pkg/runtime"
 
+	"tidemark/audit/load"
 	. "tidemark/audit/record"
 )
 
@@ -27,7 +28,7 @@ const (
 var common = Under("/registry/pods/ns2/")
 
 // startMachines runs stock clients as a node does: several on one HTTP/2 connection with gzip, and one of them the same as every other node's.
-func (r *run) startMachines(watchers *crew) {
+func (r *run) startMachines(watchers *load.Crew) {
 	for number := range machines {
 		node := fmt.Sprint("n", number%3)
 		filters := []Filter{{Span: common}, {Span: common, Labels: "app"}, {Span: common, Labels: "app!=a"}, {Span: (common.From + Key(number)).Span()}}
@@ -45,11 +46,11 @@ func (r *run) startMachines(watchers *crew) {
 			positions = append(positions, r.newPosition(fmt.Sprintf("client %d of machine %d", i, number)))
 		}
 		encoding := []string{runtime.ContentTypeProtobuf, runtime.ContentTypeJSON}[number/3%2]
-		watchers.repeat(50*time.Millisecond, func(ctx context.Context, rng *rand.Rand) {
-			sleep(ctx, herdPeriod-r.now()%herdPeriod)
+		watchers.Repeat(50*time.Millisecond, func(ctx context.Context, rng *rand.Rand) {
+			load.Sleep(ctx, herdPeriod-r.now()%herdPeriod)
 			ctx, cancel := r.oneLife(ctx, rng)
 			defer cancel()
-			way := transport(true, true, identity)
+			way := load.Transport(true, true, identity)
 			way.MaxConnsPerHost, way.DialContext = 1, r.machineDialer(ctx, rng.Uint64())
 			var clients sync.WaitGroup
 			for i, filter := range filters {

@@ -15,6 +15,7 @@ import (
 	rbacv1 "k8s.io/api/rbac/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
+	"tidemark/audit/load"
 	. "tidemark/audit/record"
 )
 
@@ -40,7 +41,7 @@ type suspect struct {
 	selector string
 }
 
-func (r *run) startSuspects(loaders *crew) {
+func (r *run) startSuspects(loaders *load.Crew) {
 	g := r.Gateway
 	nobody := g.Certify("")
 	nobody.Certificates = nil
@@ -50,13 +51,13 @@ func (r *run) startSuspects(loaders *crew) {
 		{name: "by-token", subject: rbacv1.Subject{Kind: rbacv1.ServiceAccountKind, Name: "agent", Namespace: guardedNamespace}, clients: everyKindOfClient(nobody), token: g.Token},
 	}
 	for _, s := range suspects {
-		loaders.repeat(100*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.grantAndRevoke(ctx, rng, s) })
+		loaders.Repeat(100*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.grantAndRevoke(ctx, rng, s) })
 	}
 	nosy := suspect{name: "a node that reads another's pods", clients: everyKindOfClient(g.Certify("system:node:n0", "system:nodes")), selector: "spec.nodeName=n1"}
 	keep(r, &r.record.Gateway.Bans, Ban{User: nosy.name, To: math.MaxInt64})
 	for _, s := range append(suspects, nosy) {
 		for _, url := range r.CacheHTTP {
-			loaders.repeat(100*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.attempt(ctx, rng.Uint64(), s, url) })
+			loaders.Repeat(100*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.attempt(ctx, rng.Uint64(), s, url) })
 		}
 	}
 }
@@ -67,19 +68,19 @@ func (r *run) attempt(ctx context.Context, seed uint64, s suspect, server string
 	defer cancel()
 	rng := rand.New(rand.NewPCG(seed, 0))
 	past := strconv.FormatInt(r.pastRevision(rng), 10)
-	target := "/api/v1/namespaces/" + guardedNamespace + "/pods?fieldSelector=" + s.selector + pick(rng,
+	target := "/api/v1/namespaces/" + guardedNamespace + "/pods?fieldSelector=" + s.selector + load.Pick(rng,
 		"", "&resourceVersion=0", "&resourceVersionMatch=Exact&resourceVersion="+past, "&watch=true", "&watch=true&resourceVersion="+past)
 	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, server+target, nil)
 	if s.token != "" {
 		request.Header.Set("Authorization", "Bearer "+s.token)
 	}
 	call := r.now()
-	response, err := pick(rng, s.clients...).Do(request)
+	response, err := load.Pick(rng, s.clients...).Do(request)
 	if err != nil {
 		return
 	}
 	response.Body.Close()
-	r.count(fmt.Sprintf("reads %s: %d, from memory %t", s.name, response.StatusCode, response.Header.Get(revisionHeader) != ""))
+	r.count(fmt.Sprintf("reads %s: %d, from memory %t", s.name, response.StatusCode, response.Header.Get(load.RevisionHeader) != ""))
 	keep(r, &r.record.Gateway.Attempts, Attempt{
 		Exchange: Exchange{Server: server, HTTP: true, Call: call, Return: r.now()}, User: s.name, Target: target, Allowed: response.StatusCode == http.StatusOK,
 	})
@@ -89,7 +90,7 @@ func (r *run) attempt(ctx context.Context, seed uint64, s suspect, server string
 // stand-in has seen the change, whereas a refusal might only mean that it has just started.
 func (r *run) grantAndRevoke(ctx context.Context, rng *rand.Rand, s suspect) {
 	r.bind(ctx, rng, s.name, s.subject)
-	sleep(ctx, time.Duration(200+rng.IntN(1500))*time.Millisecond)
+	load.Sleep(ctx, time.Duration(200+rng.IntN(1500))*time.Millisecond)
 	standIn := fmt.Sprint("stand-in-", rng.Uint64())
 	r.bind(ctx, rng, s.name, rbacv1.Subject{Kind: rbacv1.UserKind, Name: standIn})
 	review := &authorizationv1.SubjectAccessReview{Spec: authorizationv1.SubjectAccessReviewSpec{
@@ -101,7 +102,7 @@ func (r *run) grantAndRevoke(ctx context.Context, rng *rand.Rand, s suspect) {
 			if err == nil && answer.Status.Allowed {
 				break
 			}
-			sleep(ctx, 10*time.Millisecond)
+			load.Sleep(ctx, 10*time.Millisecond)
 		}
 	}
 	if ctx.Err() != nil {
@@ -113,7 +114,7 @@ func (r *run) grantAndRevoke(ctx context.Context, rng *rand.Rand, s suspect) {
 		seed := rng.Uint64()
 		attempts.Go(func() { r.attempt(ctx, seed, s, url) })
 	}
-	sleep(ctx, time.Duration(200+rng.IntN(1500))*time.Millisecond)
+	load.Sleep(ctx, time.Duration(200+rng.IntN(1500))*time.Millisecond)
 	attempts.Wait()
 	ban.To = r.now()
 	keep(r, &r.record.Gateway.Bans, ban)
@@ -121,8 +122,8 @@ func (r *run) grantAndRevoke(ctx context.Context, rng *rand.Rand, s suspect) {
 
 // bind repeats until an update is acknowledged. Each names the version that it replaces, so none that was given up on can take effect later.
 func (r *run) bind(ctx context.Context, rng *rand.Rand, name string, subject rbacv1.Subject) {
-	for ; ctx.Err() == nil; sleep(ctx, 50*time.Millisecond) {
-		bindings := pick(rng, r.Gateway.admins...).RbacV1().RoleBindings(guardedNamespace)
+	for ; ctx.Err() == nil; load.Sleep(ctx, 50*time.Millisecond) {
+		bindings := load.Pick(rng, r.Gateway.admins...).RbacV1().RoleBindings(guardedNamespace)
 		binding, err := bindings.Get(ctx, name, metav1.GetOptions{})
 		if err != nil {
 			continue

@@ -14,6 +14,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"tidemark/audit/load"
 	. "tidemark/audit/record"
 )
 
@@ -58,7 +59,7 @@ type run struct {
 	lastMod                 []atomic.Int64 // By key: a guess for guards.
 	positions               []*position
 	settling                atomic.Bool
-	streams                 uint64
+	crews                   *load.Crews
 	httpClients             []*http.Client
 	showings                showings
 
@@ -76,7 +77,7 @@ type position struct {
 // Run loads an empty store for as long as during runs, which must leave the cluster healed. It is given
 // a function to call at the moment at which it kills an edge's source.
 func Run(options Options, during func(strike func(edge string))) (*Record, error) {
-	r := &run{Options: options, began: time.Now(), lastMod: make([]atomic.Int64, Everything.Len()), httpClients: everyKindOfClient(options.Reader)}
+	r := &run{Options: options, began: time.Now(), crews: load.NewCrews(options.Seed), lastMod: make([]atomic.Int64, Everything.Len()), httpClients: everyKindOfClient(options.Reader)}
 	r.record = Record{Tally: map[string]int{}, SlowFills: r.BallastMiB > 0, Edges: r.Edges}
 	for i, url := range slices.Concat(options.Stores, options.CacheEtcd) {
 		s, err := connect(url, i >= len(options.Stores))
@@ -99,27 +100,27 @@ func Run(options Options, during func(strike func(edge string))) (*Record, error
 		return &r.record, nil
 	}
 
-	witnesses, watchers, loaders := r.newCrew(), r.newCrew(), r.newCrew()
+	witnesses, watchers, loaders := r.crews.New(), r.crews.New(), r.crews.New()
 	start, settle := r.startClients, r.settle
 	if r.Gateway != nil {
 		start, settle = r.startGatewayClients, r.settleGateway
 		r.prepareGateway(witnesses)
 	}
 	for _, s := range r.servers[:len(r.Stores)] {
-		witnesses.repeat(50*time.Millisecond, func(ctx context.Context, _ *rand.Rand) { r.witness(ctx, s) })
+		witnesses.Repeat(50*time.Millisecond, func(ctx context.Context, _ *rand.Rand) { r.witness(ctx, s) })
 	}
 	r.fill()
 	start(watchers, loaders)
 
 	during(func(edge string) { keep(r, &r.record.Strikes, Strike{Edge: edge, At: r.now()}) })
 	r.settling.Store(true)
-	loaders.stop()
+	loaders.Stop()
 	await := r.awaiter()
 	last := settle(await)
 	for _, p := range r.positions {
 		await(fmt.Sprintf("%s to reach revision %d", p.name, last), func() bool { return p.Load() >= last })
 	}
-	watchers.stop()
+	watchers.Stop()
 	// Others may still be writing, and a watcher may have heard of that.
 	await("the witnesses", func() bool {
 		read, ok := r.rangeOf(context.Background(), r.servers[0], consistently(Hot.From.Span()))
@@ -127,49 +128,49 @@ func Run(options Options, during func(strike func(edge string))) (*Record, error
 		return ok
 	})
 	await("kube-apiserver to show every version", func() bool { return r.showings.owed.Load() == 0 })
-	witnesses.stop()
+	witnesses.Stop()
 	return &r.record, nil
 }
 
-func (r *run) startClients(watchers, loaders *crew) {
+func (r *run) startClients(watchers, loaders *load.Crew) {
 	// Most watchers move every few seconds. The patient ones stay, to meet whatever a server goes through meanwhile.
 	for i := range 12 {
-		watchers.repeat(50*time.Millisecond, r.etcdWatcher(i, i >= 8))
+		watchers.Repeat(50*time.Millisecond, r.etcdWatcher(i, i >= 8))
 	}
 	for i := range 22 {
-		watchers.repeat(50*time.Millisecond, r.httpWatcher(i, i >= 16))
+		watchers.Repeat(50*time.Millisecond, r.httpWatcher(i, i >= 16))
 	}
 	for i := 0; i < stockClients; i++ {
-		watchers.repeat(50*time.Millisecond, r.stockClient(i))
+		watchers.Repeat(50*time.Millisecond, r.stockClient(i))
 	}
 	for range writers {
-		loaders.repeat(writers*time.Second/time.Duration(r.WritesPerSecond), r.writeSomething)
+		loaders.Repeat(writers*time.Second/time.Duration(r.WritesPerSecond), r.writeSomething)
 	}
 	// Each server has readers of its own, so that requests are waiting at it when it thaws or is cut off.
 	for _, s := range r.servers {
 		for range 3 {
-			loaders.repeat(25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readEtcd(ctx, rng, s) })
+			loaders.Repeat(25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readEtcd(ctx, rng, s) })
 		}
 	}
 	for _, url := range r.CacheHTTP {
 		for range 4 {
-			loaders.repeat(25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readHTTP(ctx, rng, url) })
+			loaders.Repeat(25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readHTTP(ctx, rng, url) })
 		}
 		if slices.Contains(r.Edges, url) {
 			continue
 		}
-		loaders.Go(func() { r.noteFills(loaders.ctx, url) })
+		loaders.Go(func() { r.noteFills(loaders.Ctx, url) })
 		if r.BallastMiB > 0 {
 			for range 3 {
-				loaders.repeat(25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readAsAgent(ctx, rng, url) })
+				loaders.Repeat(25*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.readAsAgent(ctx, rng, url) })
 			}
 		}
 	}
 	for range 4 {
-		loaders.repeat(200*time.Millisecond, r.holdLease)
+		loaders.Repeat(200*time.Millisecond, r.holdLease)
 	}
 	if r.CompactEvery > 0 {
-		loaders.repeat(r.CompactEvery, r.compact)
+		loaders.Repeat(r.CompactEvery, r.compact)
 	}
 	if r.Crowd {
 		r.startMachines(watchers)
@@ -186,7 +187,7 @@ func (r *run) findBase() error {
 		case err != nil && ctx.Err() != nil:
 			return fmt.Errorf("%s does not answer: %w", r.servers[0].url, err)
 		case err != nil:
-			sleep(ctx, 100*time.Millisecond)
+			load.Sleep(ctx, 100*time.Millisecond)
 		case got.Count > 0 && r.Gateway == nil:
 			return fmt.Errorf("the store must be empty, but holds %d keys", got.Count)
 		default:
@@ -196,63 +197,21 @@ func (r *run) findBase() error {
 	}
 }
 
-// crew is clients that stop together.
-type crew struct {
-	*run
-	sync.WaitGroup
-	ctx    context.Context
-	cancel func()
-}
-
-func (r *run) newCrew() *crew {
-	c := &crew{run: r}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
-	return c
-}
-
-func (c *crew) stop() {
-	c.cancel()
-	c.Wait()
-}
-
-// repeat starts a client that takes a step about once a period, with random numbers of its own.
-func (c *crew) repeat(period time.Duration, step func(context.Context, *rand.Rand)) {
-	c.streams++
-	rng := rand.New(rand.NewPCG(c.Seed, c.streams))
-	c.Go(func() {
-		for c.ctx.Err() == nil {
-			next := time.Now().Add(time.Duration(rng.Int64N(int64(2 * period))))
-			step(c.ctx, rng)
-			sleep(c.ctx, time.Until(next))
-		}
-	})
-}
-
 func consistently(span Span) Read { return Read{Filter: Filter{Span: span}, Freshness: Consistent} }
 
 // awaiter reports a breach unless something is done within settleLimit of the end of the faults.
-type awaiter func(what string, done func() bool)
-
-func (r *run) awaiter() awaiter {
-	deadline := time.Now().Add(settleLimit)
-	return func(what string, done func() bool) {
-		for ; !done(); time.Sleep(50 * time.Millisecond) {
-			if time.Now().After(deadline) {
-				r.breach("%v after the faults ended, still waiting for %s", settleLimit, what)
-				return
-			}
-		}
-	}
+func (r *run) awaiter() load.Awaiter {
+	return load.Within(settleLimit, func(what string) { r.breach("%v after the faults ended, still waiting for %s", settleLimit, what) })
 }
 
-func (r *run) awaitWrites(await awaiter) {
+func (r *run) awaitWrites(await load.Awaiter) {
 	for _, s := range r.servers {
 		await("a write through "+s.url, func() bool { return r.write(s, Write{Then: []Op{r.put(Hot.From)}}) == Acknowledged })
 	}
 }
 
 // settle demands that every server takes writes and answers consistently. It gives the revision that every watcher must reach.
-func (r *run) settle(await awaiter) (last int64) {
+func (r *run) settle(await load.Awaiter) (last int64) {
 	r.awaitWrites(await)
 	await("abandoned leases to expire", func() bool {
 		read, ok := r.rangeOf(context.Background(), r.servers[0], consistently(Leased))
@@ -309,25 +268,11 @@ func (r *run) dawdle(ctx context.Context, rng *rand.Rand) {
 	if rng.IntN(100) == 0 {
 		for range rng.IntN(1 << rng.IntN(8)) {
 			if !r.settling.Load() {
-				sleep(ctx, 100*time.Millisecond)
+				load.Sleep(ctx, 100*time.Millisecond)
 			}
 		}
 	}
 }
-
-func raise(value *atomic.Int64, to int64) {
-	for old := value.Load(); old < to && !value.CompareAndSwap(old, to); old = value.Load() {
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-}
-
-func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
 
 func keyIn(rng *rand.Rand, span Span) Key { return span.From + Key(rng.IntN(span.Len())) }
 

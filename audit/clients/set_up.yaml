@@ -42,3 +42,11 @@ apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding
 metadata: {name: by-token, namespace: ns1}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: pods}
+---
+{apiVersion: v1, kind: ServiceAccount, metadata: {name: fleet, namespace: ns0}}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: fleet}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: pods}
+subjects: [{kind: Group, name: fleet}, {kind: ServiceAccount, name: fleet, namespace: ns0}]

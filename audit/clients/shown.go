@@ -13,6 +13,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
+	"tidemark/audit/load"
 	"tidemark/audit/record"
 )
 
@@ -71,7 +72,7 @@ func (r *run) askHowShown(ctx context.Context, _ *rand.Rand) {
 	for i, version := range versions {
 		askers.Go(func() {
 			for turn := i; ctx.Err() == nil && !r.askOnce(ctx, turn, version); turn++ {
-				sleep(ctx, 50*time.Millisecond)
+				load.Sleep(ctx, 50*time.Millisecond)
 			}
 		})
 	}

@@ -10,6 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"tidemark/audit/load"
 	. "tidemark/audit/record"
 )
 
@@ -40,7 +41,7 @@ func (r *run) loadBallast() error {
 // noteFills records the times between two answers in which a cache said that it has no copy.
 func (r *run) noteFills(ctx context.Context, server string) {
 	client := &http.Client{Timeout: time.Second}
-	for fill := (Fill{Server: server}); ctx.Err() == nil; sleep(ctx, 50*time.Millisecond) {
+	for fill := (Fill{Server: server}); ctx.Err() == nil; load.Sleep(ctx, 50*time.Millisecond) {
 		status, asked := struct{ Filled bool }{true}, r.now()
 		if response, err := client.Get(server + "/tidemark/status"); err == nil {
 			_ = json.NewDecoder(response.Body).Decode(&status) // No answer counts as filled.
@@ -60,15 +61,15 @@ func (r *run) noteFills(ctx context.Context, server string) {
 
 // readAsAgent asks only for what a starting cache can serve, so that it is never held until the copy is done.
 func (r *run) readAsAgent(ctx context.Context, rng *rand.Rand, server string) {
-	read := Read{Freshness: pick(rng, Consistent, Consistent, Consistent, Any, AtLeast)}
+	read := Read{Freshness: load.Pick(rng, Consistent, Consistent, Consistent, Any, AtLeast)}
 	if read.Freshness == AtLeast {
 		read.Asked = r.acknowledged.Load()
 	}
 	if read.Span = keyIn(rng, Hot).Span(); rng.IntN(2) == 0 {
-		read.Filter = Filter{Span: pick(rng, hotNamespace(rng), hotNamespace(rng), Leased), Node: pick(rng, "n0", "n1", "n2"), Labels: pick(rng, "", pick(rng, selectors...))}
+		read.Filter = Filter{Span: load.Pick(rng, hotNamespace(rng), hotNamespace(rng), Leased), Node: load.Pick(rng, "n0", "n1", "n2"), Labels: load.Pick(rng, "", load.Pick(rng, selectors...))}
 		if rng.IntN(20) == 0 {
 			read.Span = Pods
 		}
 	}
-	r.list(ctx, pick(rng, r.httpClients...), server, read)
+	r.list(ctx, load.Pick(rng, r.httpClients...), server, read)
 }

@@ -23,6 +23,7 @@ import (
 	"k8s.io/client-go/tools/cache"
 	"k8s.io/klog/v2"
 
+	"tidemark/audit/load"
 	. "tidemark/audit/record"
 )
 
@@ -67,13 +68,9 @@ func (r *run) logReflector(ctx context.Context, source cache.ListerWatcher, filt
 	log.close()
 }
 
-// roundTripper makes a function an http.RoundTripper.
-type roundTripper func(*http.Request) (*http.Response, error)
-
-func (f roundTripper) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
-
+// load.RoundTripper makes a function an http.RoundTripper.
 // inspecting counts a stock client's answers, and demands the encoding that it asked for.
-func (r *run) inspecting(way http.RoundTripper, asked string) roundTripper {
+func (r *run) inspecting(way http.RoundTripper, asked string) load.RoundTripper {
 	return func(request *http.Request) (*http.Response, error) {
 		response, err := way.RoundTrip(request)
 		if err != nil {
@@ -151,7 +148,7 @@ func (r *run) sampleInformer(ctx context.Context, source cache.ListerWatcher, fi
 	informer := cache.NewSharedIndexInformer(source, &corev1.Pod{}, 0, nil)
 	go informer.RunWithContext(ctx)
 	checked := map[any]Item{}
-	for store := informer.GetStore(); ctx.Err() == nil; sleep(ctx, 25*time.Millisecond) {
+	for store := informer.GetStore(); ctx.Err() == nil; load.Sleep(ctx, 25*time.Millisecond) {
 		version, pods := store.LastStoreSyncResourceVersion(), store.List()
 		if version != store.LastStoreSyncResourceVersion() || revisionOf(version) == at.Load() {
 			continue

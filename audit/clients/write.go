@@ -2,13 +2,12 @@ package clients
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"tidemark/audit/load"
 	. "tidemark/audit/record"
 )
 
@@ -110,7 +109,7 @@ func (r *run) write(s *server, w Write) Outcome {
 	switch {
 	case err == nil:
 		r.acknowledge(&w, got)
-	case errors.Is(err, rpctypes.ErrLeaseNotFound), errors.Is(err, rpctypes.ErrTooManyRequests), errors.Is(err, rpctypes.ErrNoSpace):
+	case load.IsRefusal(err):
 		w.Outcome = Refused
 	default:
 		w.Outcome = Unknown
@@ -133,7 +132,7 @@ func (r *run) acknowledge(w *Write, got clientv3.OpResponse) {
 			w.Results = append(w.Results, r.items(append(kvs, response.GetResponsePut().GetPrevKv())...))
 		}
 	}
-	raise(&r.acknowledged, w.Revision)
+	load.Raise(&r.acknowledged, w.Revision)
 }
 
 // holdLease grants a lease, attaches keys, renews it for a while, and then revokes or abandons it.
@@ -163,7 +162,7 @@ func (r *run) holdLease(loading context.Context, rng *rand.Rand) {
 		r.write(r.anyServer(rng), Write{Then: []Op{op}})
 	}
 	for renewals := rng.IntN(12); renewals > 0 && loading.Err() == nil; renewals-- {
-		sleep(loading, 500*time.Millisecond)
+		load.Sleep(loading, 500*time.Millisecond)
 		sent := r.now()
 		if call("renewal", func(ctx context.Context, s *server) error { _, err := s.KeepAliveOnce(ctx, id); return err }) {
 			lease.Renewed = sent

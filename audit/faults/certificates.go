@@ -47,6 +47,7 @@ func (a *authority) issue(name string, groups []string, subnet string) tls.Certi
 	template := &x509.Certificate{Subject: pkix.Name{CommonName: name, Organization: groups}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	if subnet != "" {
 		template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+		template.DNSNames = []string{"kubernetes.default.svc"} // By this name, caches trust each other.
 		for host := range 16 {
 			template.IPAddresses = append(template.IPAddresses, net.ParseIP(fmt.Sprint(subnet, host)))
 		}

@@ -38,11 +38,11 @@ type node struct {
 
 type cluster struct {
 	network
-	stores, caches, edges, apiServers []*node
-	breaches                          []string // Only the lane that has the members adds to them.
-	subnet, directory                 string
-	client                            *http.Client
-	reader                            *tls.Config // If the edges serve TLS.
+	stores, caches, edges, apiServers, balancers []*node
+	breaches                                     []string // Only the lane that has the members adds to them.
+	subnet, directory                            string
+	client                                       *http.Client
+	reader                                       *tls.Config // If the edges serve TLS.
 }
 
 // must stops the run for a failure of the machine, which says nothing of Tidemark.
@@ -60,6 +60,8 @@ func newCluster(directory string) *cluster {
 	}
 }
 
+func (c *cluster) file(name string) string { return filepath.Join(c.directory, name) }
+
 // add gives a node its address and its proxies.
 func (c *cluster) add(ctx context.Context, list *[]*node, kind, port string) *node {
 	name := fmt.Sprintf("%s-%d", kind, len(*list)+1)
@@ -73,7 +75,7 @@ func (c *cluster) add(ctx context.Context, list *[]*node, kind, port string) *no
 
 func (c *cluster) addStores(ctx context.Context, binary string, s Scenario) {
 	if s.OnEtcd {
-		c.addEtcd(ctx, filepath.Join(s.Repository, "compat/.tools/bin/etcd"), s.Members)
+		c.addEtcd(ctx, s.tool("bin/etcd"), s.Members)
 		return
 	}
 	var members []string
@@ -89,14 +91,15 @@ func (c *cluster) addStores(ctx context.Context, binary string, s Scenario) {
 
 func (c *cluster) addCache(ctx context.Context, list *[]*node, kind, binary string, upstream []*node, flags []string) *node {
 	n := c.add(ctx, list, kind, httpPort)
-	n.argv = append([]string{binary, "cache", "--source-address", n.ip, "--listen", n.ip + httpPort, "--gzip", "always",
-		"--upstream", strings.Join(urls(upstream, proxyPort), ",")}, flags...)
+	n.argv = append([]string{binary, "cache", "--source-address", n.ip, "--listen", n.ip + httpPort, "--gzip", "always"}, flags...)
+	if len(upstream) > 0 {
+		n.argv = append(n.argv, "--upstream", strings.Join(urls(upstream, proxyPort), ","))
+	}
 	return n
 }
 
-// start runs Tidemark on its own.
-func (c *cluster) start(ctx context.Context, binary string, s Scenario) {
-	c.addStores(ctx, binary, s)
+// addCaches adds standalone caches, and edges if the scenario has them.
+func (c *cluster) addCaches(ctx context.Context, binary string, s Scenario) {
 	// The second cache cannot leave its member, so it shows what a stale member lets through. The third is behind the other two.
 	for i := range 3 {
 		n := c.addCache(ctx, &c.caches, "cache", binary, [][]*node{c.stores, c.stores[:1], c.caches}[i], s.CacheFlags)
@@ -105,8 +108,6 @@ func (c *cluster) start(ctx context.Context, binary string, s Scenario) {
 	if s.Edges {
 		c.addEdges(ctx, binary, s)
 	}
-	each(c.nodes(), (*node).start)
-	c.found(s)
 }
 
 // found gives a new store its one order.
@@ -122,12 +123,19 @@ func (n *node) order(words ...string) *exec.Cmd {
 	return command
 }
 
-func (c *cluster) nodes() []*node { return slices.Concat(c.stores, c.apiServers, c.caches, c.edges) }
+func (c *cluster) nodes() []*node {
+	return slices.Concat(c.stores, c.apiServers, c.caches, c.edges, c.balancers)
+}
 
 func urls(nodes []*node, port string) (list []string) {
 	for _, n := range nodes {
 		list = append(list, "http://"+n.ip+port)
 	}
+	return list
+}
+
+func ownURLs(nodes []*node) (list []string) {
+	each(nodes, func(n *node) { list = append(list, n.url) })
 	return list
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"log"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,11 +13,11 @@ import (
 
 // addEdges gives the first edge the defaults. The second follows full caches, and has so little room that it
 // drops slices all the time and passes on every read of the bulk. The third cannot leave its member, and
-// has room for a node's pods but not for all.
+// has room for a node's pods but not for all. For a fleet, each has room for all its clients.
 func (c *cluster) addEdges(ctx context.Context, binary string, s Scenario) {
 	var secure []string
 	if s.EdgeTLS {
-		file := func(name string) string { return filepath.Join(c.directory, name) }
+		file := c.file
 		ca := newAuthority(file("ca"))
 		save(ca.issue("edge", nil, c.subnet), file("edge"))
 		secure = []string{"--ca", file("ca.crt"), "--cert", file("edge.crt"), "--key", file("edge.key")}
@@ -26,6 +25,9 @@ func (c *cluster) addEdges(ctx context.Context, binary string, s Scenario) {
 		c.client.Transport.(*http.Transport).TLSClientConfig = c.reader.Clone()
 	}
 	for i, room := range [][]string{nil, {"--slice-bytes", "6MiB"}, {"--slice-bytes", "64MiB"}} {
+		if s.HasFleet() {
+			room = []string{"--slice-bytes", "4GiB", "--pool", "edges"}
+		}
 		flags := slices.Concat([]string{"--edge", "--full-caches", strings.Join(urls(c.caches, httpProxyPort), ",")}, room, secure, s.CacheFlags)
 		n := c.addCache(ctx, &c.edges, "edge", binary, [][]*node{c.stores, c.caches, c.stores[:1]}[i], flags)
 		if s.EdgeTLS {

@@ -22,6 +22,7 @@ type lane struct {
 	*log.Logger
 	ctx     context.Context // Ends with the time for faults.
 	longest time.Duration
+	rest    time.Duration // Added to the pause between two faults.
 	strike  func(edge string)
 }
 
@@ -99,6 +100,8 @@ func stopMembers(l *lane)    { l.restart(syscall.SIGTERM, l.minority(), nil) }
 func killAllMembers(l *lane) { l.restart(syscall.SIGKILL, l.stores, nil) }
 func pauseMembers(l *lane)   { l.pause(l.minority()) }
 func killCaches(l *lane)     { l.restart(syscall.SIGKILL, l.someCaches(), nil) }
+func killAllCaches(l *lane)  { l.restart(syscall.SIGKILL, slices.Concat(l.caches, l.edges), nil) }
+func killOneCache(l *lane)   { l.restart(syscall.SIGKILL, l.shuffled(l.caches)[:1], nil) }
 func stopCaches(l *lane)     { l.restart(syscall.SIGTERM, l.someCaches(), nil) }
 func pauseCaches(l *lane)    { l.pause(l.someCaches()) }
 
@@ -150,6 +153,8 @@ func (l *lane) putBackDisk(n *node) {
 	must(os.Rename(n.data+".old", n.data))
 }
 
+func (n *node) dropOldDisk() { must(os.RemoveAll(n.data + ".old")) }
+
 func wipeDisks(l *lane) {
 	victims := l.minority()
 	l.restart(syscall.SIGKILL, victims, l.wipe)
@@ -185,7 +190,7 @@ func forgetfulMajority(l *lane) {
 	l.Println("kill", majority)
 	end(syscall.SIGKILL, majority...)
 	forget(forgetful)
-	must(os.RemoveAll(forgetful.data + ".old"))
+	forgetful.dropOldDisk()
 	forgetful.start()
 	for _, lift := range lifts {
 		lift()

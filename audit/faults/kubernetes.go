@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -12,15 +13,16 @@ import (
 	"syscall"
 	"time"
 
+	clientcmd "k8s.io/client-go/tools/clientcmd/api/v1"
+
 	"tidemark/audit/clients"
 )
 
 const raftPort = ":7702"
 
-// startKubernetes runs a control plane as kubeadm sets it up, and three caches in front of it.
+// startKubernetes runs a control plane on the running members, as kubeadm sets it up, and three caches in front of it.
 func (c *cluster) startKubernetes(ctx context.Context, binary string, s Scenario) *clients.ControlPlane {
-	tool := func(path string) string { return filepath.Join(s.Repository, "compat/.tools", path) }
-	file := func(name string) string { return filepath.Join(c.directory, name) }
+	file := c.file
 	ca, frontProxies := newAuthority(file("ca")), newAuthority(file("front-proxy-ca"))
 	save(ca.issue("kube-apiserver", nil, c.subnet), file("server"))
 	save(ca.issue("admin", []string{"system:masters"}, ""), file("admin"))
@@ -29,15 +31,12 @@ func (c *cluster) startKubernetes(ctx context.Context, binary string, s Scenario
 	must(exec.Command(binary, "certs", "--probe", "--dir", c.directory).Run())
 	c.client.Transport.(*http.Transport).TLSClientConfig = ca.certify("admin", "system:masters")
 
-	c.addStores(ctx, binary, s)
-	each(c.stores, (*node).start)
-	c.found(s)
 	gateway := &clients.ControlPlane{Certify: ca.certify}
 	for range 2 {
 		n := c.add(ctx, &c.apiServers, "kube-apiserver", etcdPort)
 		n.url, n.foreign = "https://"+n.ip+etcdPort, true
 		n.argv = []string{
-			tool("kubernetes-" + s.Kubernetes + "/kube-apiserver"), "--bind-address", n.ip, "--advertise-address", n.ip, "--secure-port", etcdPort[1:],
+			s.tool("kubernetes-" + s.Kubernetes + "/kube-apiserver"), "--bind-address", n.ip, "--advertise-address", n.ip, "--secure-port", etcdPort[1:],
 			"--etcd-servers", strings.Join(urls(c.stores, etcdPort), ","), "--etcd-compaction-interval=0", "--endpoint-reconciler-type=none",
 			"--tls-cert-file", file("server.crt"), "--tls-private-key-file", file("server.key"), "--client-ca-file", file("ca.crt"),
 			"--authorization-mode=Node,RBAC", "--disable-admission-plugins=ServiceAccount", "--service-cluster-ip-range=10.96.0.0/12",
@@ -51,35 +50,67 @@ func (c *cluster) startKubernetes(ctx context.Context, binary string, s Scenario
 		gateway.APIServers = append(gateway.APIServers, n.url)
 	}
 
-	kubeconfig := fmt.Sprintf(`{"apiVersion": "v1", "kind": "Config", "current-context": "audit", "contexts": [{"name": "audit", "context": {"cluster": "audit"}}],
-		"clusters": [{"name": "audit", "cluster": {"server": %q, "certificate-authority": "ca.crt"}}]}`, gateway.APIServers[0])
-	must(os.WriteFile(file("kubeconfig"), []byte(kubeconfig), 0o644))
-	kubectl := func(input string, arguments ...string) string {
-		command := exec.Command(tool("bin/kubectl"), append(arguments, "--kubeconfig", file("kubeconfig"), "--cache-dir", file("kubectl"),
-			"--client-certificate", file("admin.crt"), "--client-key", file("admin.key"))...)
-		command.Stdin, command.Stderr = strings.NewReader(input), os.Stderr
-		output, err := command.Output()
-		must(err)
-		return strings.TrimSpace(string(output))
+	c.writeKubeconfig("kubeconfig", "")
+	c.kubectl(s, clients.SetUp, "create", "--validate=false", "-f", "-", "-f", filepath.Join(s.Repository, "deploy/kubernetes/rights.yaml"))
+	gateway.Token = c.kubectl(s, "", "create", "token", "agent", "--namespace", "ns1")
+	if s.APIOnly {
+		c.kubectl(s, "", "create", "namespace", "tidemark")
+		c.kubectl(s, "", "create", "--validate=false", "-f", filepath.Join(s.Repository, "deploy/kubernetes/cache/permissions.yaml"))
+		c.writeKubeconfig("api-only", c.kubectl(s, "", "create", "token", "tidemark", "--namespace", "tidemark"))
 	}
-	kubectl(clients.SetUp, "create", "--validate=false", "-f", "-", "-f", filepath.Join(s.Repository, "deploy/kubernetes/rights.yaml"))
-	gateway.Token = kubectl("", "create", "token", "agent", "--namespace", "ns1")
+	c.addGateways(ctx, binary, s)
+	each(c.caches, (*node).start)
+	return gateway
+}
 
-	// The first cache has every read reviewed. The others decide by their own copies, and the third cannot leave its member or its kube-apiserver.
+// addGateways has the first cache get every read reviewed. The others decide by their own copies if they read etcd.
+// The third cannot leave its member or its kube-apiserver.
+func (c *cluster) addGateways(ctx context.Context, binary string, s Scenario) {
 	for i := range 3 {
 		stores, apiServers := c.stores, c.apiServers
 		if i == 2 {
 			stores, apiServers = stores[:1], apiServers[:1]
 		}
+		flags := slices.Concat([]string{
+			"--kubeconfig", c.file("kubeconfig"), "--proxy-client-cert", c.file("front-proxy-client.crt"), "--proxy-client-key", c.file("front-proxy-client.key"),
+		}, []string{"--authorization-mode=Node,RBAC"}[:min(i, 1)])
+		if s.APIOnly {
+			stores, flags = nil, []string{"--kubeconfig", c.file("api-only")}
+		}
 		n := c.addCache(ctx, &c.caches, "cache", binary, stores, slices.Concat([]string{
-			"--ca", file("ca.crt"), "--cert", file("server.crt"), "--key", file("server.key"), "--kubeconfig", file("kubeconfig"),
-			"--proxy-client-cert", file("front-proxy-client.crt"), "--proxy-client-key", file("front-proxy-client.key"),
+			"--ca", c.file("ca.crt"), "--cert", c.file("server.crt"), "--key", c.file("server.key"),
 			"--apiservers", strings.ReplaceAll(strings.Join(urls(apiServers, proxyPort), ","), "http:", "https:"),
-		}, []string{"--authorization-mode=Node,RBAC"}[:min(i, 1)], s.CacheFlags))
+		}, flags, s.CacheFlags))
 		n.url = "https://" + n.ip + httpPort
 	}
-	each(c.caches, (*node).start)
-	return gateway
+}
+
+func (s Scenario) tool(path string) string { return filepath.Join(s.Repository, "compat/.tools", path) }
+
+// writeKubeconfig leads to the first kube-apiserver. Without a token, it has no user.
+func (c *cluster) writeKubeconfig(name, token string) {
+	config := clientcmd.Config{
+		Kind: "Config", APIVersion: "v1", CurrentContext: "audit",
+		Contexts: []clientcmd.NamedContext{{Name: "audit", Context: clientcmd.Context{Cluster: "audit"}}},
+		Clusters: []clientcmd.NamedCluster{{Name: "audit", Cluster: clientcmd.Cluster{Server: c.apiServers[0].url, CertificateAuthority: "ca.crt"}}},
+	}
+	if token != "" {
+		config.Contexts[0].Context.AuthInfo = "audit"
+		config.AuthInfos = []clientcmd.NamedAuthInfo{{Name: "audit", AuthInfo: clientcmd.AuthInfo{Token: token}}}
+	}
+	encoded, err := json.Marshal(config)
+	must(err)
+	must(os.WriteFile(c.file(name), encoded, 0o600))
+}
+
+// kubectl runs a command as the administrator.
+func (c *cluster) kubectl(s Scenario, input string, arguments ...string) string {
+	command := exec.Command(s.tool("bin/kubectl"), append(arguments, "--kubeconfig", c.file("kubeconfig"), "--cache-dir", c.file("kubectl"),
+		"--client-certificate", c.file("admin.crt"), "--client-key", c.file("admin.key"))...)
+	command.Stdin, command.Stderr = strings.NewReader(input), os.Stderr
+	output, err := command.Output()
+	must(err)
+	return strings.TrimSpace(string(output))
 }
 
 func (c *cluster) addEtcd(ctx context.Context, program string, size int) {
@@ -93,6 +124,7 @@ func (c *cluster) addEtcd(ctx context.Context, program string, size int) {
 			program, "--name", n.name, "--data-dir", n.data, "--initial-cluster", strings.Join(members, ","),
 			"--listen-client-urls", n.url, "--advertise-client-urls", n.url,
 			"--listen-peer-urls", "http://" + n.ip + raftPort, "--initial-advertise-peer-urls", "http://" + n.ip + raftPort,
+			"--quota-backend-bytes", fmt.Sprint(16 << 30),
 		}
 	}
 }

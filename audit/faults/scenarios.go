@@ -2,17 +2,11 @@ package faults
 
 import (
 	"cmp"
-	"context"
-	"log"
-	"math/rand/v2"
-	"os"
-	"path/filepath"
+	"net/http"
 	"slices"
-	"sync"
 	"time"
 
-	"tidemark/audit/clients"
-	"tidemark/audit/record"
+	"tidemark/audit/fleet"
 )
 
 // Scenario is a cluster, a load and the faults to draw from.
@@ -35,9 +29,27 @@ type Scenario struct {
 	Kubernetes string
 	OnEtcd     bool
 	Repository string // Where their programs and the caches' rights are found.
-	lanes      [][]fault
-	upgrade    *upgrade
+
+	// Fleet, if set, replaces the recorded load with the one at size. The fields below it go only with that.
+	Fleet fleet.Size
+	// APIOnly keeps the caches in front of kube-apiserver from reading etcd. Balancer puts HAProxy in front of the caches.
+	APIOnly, Balancer bool
+	// CachesCopy demands that some cache takes its copy of etcd from another.
+	CachesCopy bool
+	// Resumable and Tamper are as in fleet.Options.
+	Resumable time.Duration
+	Tamper    func(http.RoundTripper) http.RoundTripper
+
+	rest    time.Duration // Added to the pause between two faults of a lane.
+	lanes   [][]fault
+	upgrade *upgrade
 }
+
+// HasFleet tells whether the scenario is for RunFleet, and not for Run.
+func (s Scenario) HasFleet() bool { return s.Fleet.Objects > 0 }
+
+// IsFullSize tells whether the scenario has the brief's fleet.
+func (s Scenario) IsFullSize() bool { return s.Fleet.Objects == fullSize.Objects }
 
 var (
 	memberFaults  = []fault{killMembers, pauseMembers, killAllMembers, stopMembers, pauseMembers, moveLeader}
@@ -52,6 +64,11 @@ var (
 	smallLog     = []string{"--snapshot-log-bytes", "512KiB"}
 	smallHistory = append([]string{"--history-age", "10s"}, smallLog...)
 	smallWindow  = []string{"--window-age", "2s", "--window-bytes", "1MiB", "--stall-timeout", "3s", "--rebalance-period", "20s"}
+
+	fleetCacheFaults = []fault{killAllCaches, killOneCache, stopCaches, pauseCaches}
+	// The brief's fleet, with 2 GB of pods. Two kube-apiservers with as much would not fit on one machine beside it.
+	fullSize           = fleet.Size{Objects: 400_000, PaddingBytes: 4600, Agents: 8000}
+	fullSizeKubernetes = fleet.Size{Objects: 400_000, PaddingBytes: 1000, Agents: 8000}
 )
 
 // Sets holds the scenarios of the short set, for CI, of the long one, and of upgrades.
@@ -64,11 +81,13 @@ var Sets = map[string][]Scenario{
 		{Name: "edges", Members: 3, Edges: true, Crowd: true, lanes: [][]fault{{killSourceDuringJoins}, edgeFaults}},
 		{Name: "gateway", Members: 3, Kubernetes: "1.37", OnEtcd: true, lanes: [][]fault{{killMembers, killAPIServer, pauseAPIServers}, {killCaches, cutCachesFromStore, cutCachesFromAPIServers, tearAnswers}}},
 		{Name: "edits", Members: 3, Edits: true, Edges: true, Length: 12 * time.Second, WritesPerSecond: 600, LongestFault: 3 * time.Second, lanes: [][]fault{{killMembers, pauseMembers}, {killCaches, pauseCaches, cutOffCaches}, {killEdges, tearJoins}}},
+		{Name: "fleet", Members: 3, Fleet: fleet.Size{Objects: 10_000, PaddingBytes: 1000, Agents: 400}, Length: 15 * time.Second, WritesPerSecond: 500, LongestFault: 3 * time.Second, lanes: [][]fault{{killMembers, pauseMembers}, {killAllCaches, pauseCaches}}},
 	}),
-	"long": sized(3*time.Minute, 600, []Scenario{
+	"long": slices.Concat(sized(3*time.Minute, 600, []Scenario{
 		{Name: "alone", Members: 1, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{{killAllMembers, stopMembers, pauseMembers}, cacheFaults}},
 		{Name: "processes", Members: 3, Crowd: true, lanes: [][]fault{memberFaults, cacheFaults}},
 		{Name: "maintenance", Members: 3, StoreFlags: smallLog, lanes: [][]fault{{restartSecondMember, moveLeader}, {stopCaches}}},
+		{Name: "suspensions", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{{suspendMember, suspendMember, wipeDisks, killAllMembers}, networkFaults}},
 		{Name: "network", Members: 3, CompactEvery: 10 * time.Second, lanes: [][]fault{networkFaults, networkFaults}},
 		{Name: "disks", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, lanes: [][]fault{diskFaults}},
 		{Name: "disks-five", Members: 5, StoreFlags: smallLog, lanes: [][]fault{diskFaults, networkFaults}},
@@ -90,13 +109,35 @@ var Sets = map[string][]Scenario{
 		{Name: "gateway-etcd", Members: 3, Kubernetes: "1.34", OnEtcd: true, lanes: [][]fault{planeFaults, gatewayFaults}},
 		{Name: "gateway-store", Members: 3, Kubernetes: "1.37", lanes: [][]fault{planeFaults, gatewayFaults}},
 		{Name: "tight-gateway", Members: 3, Kubernetes: "1.37", OnEtcd: true, CacheFlags: smallWindow, CompactEvery: 3 * time.Second, lanes: [][]fault{planeFaults, gatewayFaults}},
-	}),
+	}), atFullSize([]Scenario{
+		{Name: "fleet", lanes: [][]fault{{suspendMember, wipeDisks, oldDisks, killAllMembers, pauseMembers}, fleetCacheFaults, networkFaults}},
+		{Name: "fleet-edges", Edges: true, Resumable: 20 * time.Second, lanes: [][]fault{{killMembers, pauseMembers, killCaches}, {killAllCaches, killEdges, stopEdges, pauseEdges}, {cutOffEdges, tearJoins}}},
+		{Name: "fleet-edits", Edits: true, Balancer: true, Resumable: 20 * time.Second, lanes: [][]fault{{killMembers, pauseMembers, stopMembers}, append(slices.Clone(fleetCacheFaults), cutOffCaches)}},
+		{Name: "fleet-etcd", OnEtcd: true, CachesCopy: true, lanes: [][]fault{{killMembers, pauseMembers, killAllMembers}, fleetCacheFaults, {cutCachesFromStore}}},
+		{Name: "fleet-gateway", Kubernetes: "1.37", OnEtcd: true, CachesCopy: true, Balancer: true, lanes: [][]fault{{killMembers, pauseMembers, killAPIServer, pauseAPIServers}, fleetCacheFaults, {cutCachesFromStore, cutCachesFromAPIServers}}},
+		{Name: "fleet-api-only", Kubernetes: "1.34", OnEtcd: true, APIOnly: true, lanes: [][]fault{{killMembers, pauseMembers, killAPIServer, pauseAPIServers}, fleetCacheFaults, {cutCachesFromAPIServers}}},
+	})),
 	// These end as soon as the upgrade has.
-	"upgrade": sized(5*time.Minute, 600, []Scenario{
+	"upgrade": slices.Concat(sized(5*time.Minute, 600, []Scenario{
 		{Name: "stores-first", Members: 3, upgrade: &upgrade{storesFirst, []fault{moveLeader}}},
 		{Name: "caches-first", Members: 3, upgrade: &upgrade{cachesFirst, []fault{moveLeader}}},
 		{Name: "with-faults", Members: 3, StoreFlags: smallLog, CompactEvery: 5 * time.Second, upgrade: &upgrade{anyOrder, []fault{moveLeader, wipeDisks, killCaches, killAllMembers}}},
-	}),
+	}), atFullSize([]Scenario{
+		{Name: "fleet", Length: 5 * time.Minute, upgrade: &upgrade{storesFirst, []fault{moveLeader}}},
+		{Name: "fleet-etcd", Length: 5 * time.Minute, OnEtcd: true, upgrade: &upgrade{onlyCaches, []fault{killOneCache, killMembers}}},
+	})),
+}
+
+// atFullSize leaves more time between faults, since a process takes many seconds to start again.
+func atFullSize(scenarios []Scenario) []Scenario {
+	for i := range scenarios {
+		s := &scenarios[i]
+		s.Members, s.WritesPerSecond, s.Length, s.LongestFault, s.rest = 3, 3000, cmp.Or(s.Length, 2*time.Minute), 6*time.Second, 12*time.Second
+		if s.Fleet = fullSize; s.Kubernetes != "" {
+			s.Fleet = fullSizeKubernetes
+		}
+	}
+	return scenarios
 }
 
 func sized(length time.Duration, writesPerSecond int, scenarios []Scenario) []Scenario {
@@ -108,77 +149,4 @@ func sized(length time.Duration, writesPerSecond int, scenarios []Scenario) []Sc
 		}
 	}
 	return scenarios
-}
-
-// Run plays the scenario in an empty directory, where it leaves the nodes' logs and faults.log. The seed fixes
-// the order of the faults and the clients' choices; the timing of real processes is beyond it.
-func (s Scenario) Run(binary, directory string, seed uint64) (*record.Record, error) {
-	journal, err := os.Create(filepath.Join(directory, "faults.log"))
-	if err != nil {
-		return nil, err
-	}
-	defer journal.Close()
-	logger := log.New(journal, "", log.Lmicroseconds|log.LUTC)
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	c := newCluster(directory)
-	options := clients.Options{Seed: seed, WritesPerSecond: s.WritesPerSecond, CompactEvery: s.CompactEvery, BallastMiB: s.BallastMiB, Crowd: s.Crowd, Edits: s.Edits, EtcdRestarts: s.OnEtcd}
-	if s.Kubernetes != "" {
-		options.Gateway = c.startKubernetes(ctx, binary, s)
-	} else {
-		c.start(ctx, cmp.Or(s.From, binary), s)
-		options.CacheEtcd = urls(c.caches, etcdPort)
-	}
-	options.Stores, options.Reader = urls(c.stores, etcdPort), c.reader
-	each(c.edges, func(n *node) { options.Edges = append(options.Edges, n.url) })
-	read := c.caches
-	if s.EdgeTLS {
-		read = c.edges
-	} else if s.Edits {
-		read = slices.Concat(c.caches, c.edges)
-	} else if s.Edges {
-		read = append(slices.Clone(c.edges), c.caches[0])
-	}
-	each(read, func(n *node) { options.CacheHTTP = append(options.CacheHTTP, n.url) })
-	logger.Println("the record begins, with", c.nodes(), "at", urls(c.nodes(), ""))
-	r, err := clients.Run(options, func(strike func(edge string)) {
-		ctx, cancel := context.WithTimeout(ctx, s.Length)
-		defer cancel()
-		newLane := func(i int) *lane {
-			return &lane{c, rand.New(rand.NewPCG(seed, uint64(1<<32+i))), logger, ctx, s.LongestFault, strike}
-		}
-		var lanes sync.WaitGroup
-		for i, faults := range s.lanes {
-			lanes.Go(func() { newLane(i).play(faults) })
-		}
-		if s.upgrade != nil {
-			s.upgrade.play(newLane(len(s.lanes)), binary)
-		}
-		lanes.Wait()
-		if s.Edges && !s.Edits {
-			c.tearJoinsOnceMore(logger)
-		}
-		each(c.apiServers, func(n *node) { n.awaitStart() })
-		logger.Println("the faults are over")
-	})
-	breaches := c.stop()
-	if err == nil {
-		r.Breaches = append(r.Breaches, breaches...)
-		if s.CompactEvery == 0 && s.StoreFlags == nil && s.CacheFlags == nil {
-			r.Resumable = 45 * time.Second // The default window, less a margin for witnesses that saw a revision late.
-		}
-	}
-	return r, err
-}
-
-// play goes through all the faults in a random order before it repeats one.
-func (l *lane) play(faults []fault) {
-	for {
-		for _, i := range l.Perm(len(faults)) {
-			if l.wait(time.Second + time.Duration(l.IntN(3000))*time.Millisecond); l.ctx.Err() != nil {
-				return
-			}
-			faults[i](l)
-		}
-	}
 }

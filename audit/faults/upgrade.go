@@ -15,6 +15,7 @@ type upgrade struct {
 
 func storesFirst(l *lane) []*node { return slices.Concat(l.shuffled(l.stores), l.shuffled(l.caches)) }
 func cachesFirst(l *lane) []*node { return slices.Concat(l.shuffled(l.caches), l.shuffled(l.stores)) }
+func onlyCaches(l *lane) []*node  { return l.shuffled(l.caches) }
 func anyOrder(l *lane) []*node    { return l.shuffled(l.nodes()) }
 
 // play goes on until every node runs binary, even if the scenario's time is up.

@@ -54,7 +54,7 @@ func (v Value) ValidPod(key Key) *corev1.Pod {
 // BytesWithoutDefaults is ValidPod as an earlier release or another program might have stored it.
 func (v Value) BytesWithoutDefaults(key Key) []byte {
 	if v.InProtobuf(key) {
-		return inProtobuf(v.ValidPod(key))
+		return InProtobuf(v.ValidPod(key))
 	}
 	return must(json.Marshal(v.ValidPod(key)))
 }

@@ -9,6 +9,9 @@ import (
 	"k8s.io/client-go/kubernetes/scheme"
 )
 
+// ProtobufMagic begins every object that is stored as protobuf.
+const ProtobufMagic = "k8s\x00"
+
 var serializer = protobuf.NewSerializer(scheme.Scheme, scheme.Scheme)
 
 // Pod is the object as typed clients see it, but for its resourceVersion.
@@ -30,7 +33,8 @@ func ValueOf(pod *corev1.Pod) Value {
 	return Value(*pod.Spec.ActiveDeadlineSeconds)
 }
 
-func inProtobuf(pod *corev1.Pod) []byte {
+// InProtobuf gives a pod as kube-apiserver stores it.
+func InProtobuf(pod *corev1.Pod) []byte {
 	pod.Kind, pod.APIVersion = "Pod", "v1"
 	var encoded bytes.Buffer
 	err := serializer.Encode(pod, &encoded)

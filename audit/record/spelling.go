@@ -18,7 +18,7 @@ func (v Value) InProtobuf(key Key) bool { return Pods.Has(key) && v.mixed()>>27%
 func (v Value) Bytes(key Key) []byte {
 	o := v.Object(key)
 	if v.InProtobuf(key) {
-		return inProtobuf(o.Pod())
+		return InProtobuf(o.Pod())
 	}
 	switch v.mixed() >> 24 % 8 {
 	case 0:
@@ -37,7 +37,7 @@ func (v Value) Bytes(key Key) []byte {
 
 // ValueIn finds the value that stored bytes claim to be. Bytes tells whether they really are.
 func ValueIn(stored []byte) Value {
-	if bytes.HasPrefix(stored, []byte("k8s\x00")) {
+	if bytes.HasPrefix(stored, []byte(ProtobufMagic)) {
 		return valueInProtobuf(stored)
 	}
 	_, rest, _ := bytes.Cut(stored, []byte(`"activeDeadlineSeconds":`))
