@@ -33,11 +33,14 @@ func faultsCommand(arguments []string) error {
 	only := flags.String("only", "", "run only these `scenarios` of the set, with commas between them")
 	seed := flags.Uint64("seed", 1, "seed of the faults and of the clients' choices")
 	jobs := flags.Uint("jobs", 1, "scenarios to run at once")
+	shrink := flags.Uint("shrink", 1, "divide a full-size fleet's pods, agents and writes by this, up to 100")
 	out := flags.String("out", "target/audit", "`directory` for the records and logs")
 	repository := flags.String("repository", ".", "the `directory` that holds deploy/ and, for kube-apiserver and etcd, compat/.tools")
 	_ = flags.Parse(arguments) // It exits on an error.
 	if (*set == "upgrade") != (*from != "") {
 		return errors.New("-set upgrade and -from go together")
+	} else if *shrink < 1 || *shrink > 100 {
+		return errors.New("-shrink must be from 1 to 100")
 	}
 
 	var ran, failed atomic.Int32
@@ -49,6 +52,9 @@ func faultsCommand(arguments []string) error {
 			continue
 		}
 		s.From, s.Repository = *from, *repository
+		if s.IsFullSize() {
+			s.Fleet, s.WritesPerSecond = s.Fleet.Shrunk(int(*shrink)), s.WritesPerSecond/int(*shrink)
+		}
 		ran.Add(1)
 		// A fleet at full size takes most of a machine, and of a process's open files, so it runs alone.
 		share := int64(1)
@@ -108,6 +114,8 @@ func plantCommand(arguments []string) error {
 		faults = plant.GatewayFaults
 	} else if len(sound.Edges) > 0 {
 		faults = plant.EdgeFaults
+	} else if len(sound.Skips) > 1 {
+		faults = plant.LoneFaults
 	}
 	return demandCatches(len(faults), func(i int) (planted, error) {
 		r, err := record.Load(arguments[0])

@@ -37,6 +37,8 @@ type Verdict struct {
 	Revisions, Acknowledged, Unknown, Reads, Events, Progress int
 	// Effective counts the writes over HTTP whose outcome was unknown, and that took effect.
 	Effective int
+	// Unwitnessed counts the revisions that a lone store's restart compacted before the witness saw them.
+	Unwitnessed int
 	// Stock counts what client-go was checked on, and Early what caches answered before their copy was done.
 	Stock struct{ Events, Contents int }
 	Early struct{ Gets, NodeLists, Resumes int }
@@ -66,8 +68,8 @@ func Check(r *Record) Verdict {
 		c.checkEdits(r.Edited)
 		return c.Verdict
 	}
-	c.rebuildHistory()
 	c.frontier = frontierOf(r)
+	c.rebuildHistory()
 	effective := c.checkWrites()
 	c.passed = c.passedInTime(effective)
 	for i := range r.Reads {
@@ -121,6 +123,9 @@ func (v Verdict) String() string {
 	fmt.Fprintf(&text, "; client-go: %d events, %d contents", v.Stock.Events, v.Stock.Contents)
 	if early := v.Early; early.Gets+early.NodeLists+early.Resumes > 0 {
 		fmt.Fprintf(&text, "; before a copy was done: %d gets, %d nodes' lists, %d resumes", early.Gets, early.NodeLists, early.Resumes)
+	}
+	if v.Unwitnessed > 0 {
+		fmt.Fprintf(&text, "; %d revisions found again after a restart", v.Unwitnessed)
 	}
 	if v.Joins.All > 0 {
 		fmt.Fprintf(&text, "; edges: %d joins, %d across a source's death", v.Joins.All, v.Joins.Struck)

@@ -15,6 +15,7 @@ type history struct {
 	changes    map[int64][]Item // A deletion has only Key and Mod.
 	seen       map[int64]time.Duration
 	versions   [][]Item // By key.
+	skips      []skip
 }
 
 // rebuildHistory takes each revision from the first witness that has it. The others are then checked like any watch.
@@ -43,13 +44,30 @@ func (c *checker) rebuildHistory() {
 			}
 		}
 	}
-	for ; c.changes[c.head+1] != nil; c.head++ {
-		for _, item := range c.changes[c.head+1] {
-			c.versions[item.Key] = append(c.versions[item.Key], item)
-		}
+	c.takeWitnessed()
+	for _, s := range c.record.Skips {
+		c.bridge(s)
+		c.takeWitnessed()
 	}
-	if c.Revisions = int(c.head - c.base); c.Revisions != len(c.changes) {
+	if c.Revisions != len(c.changes) {
 		c.fail(Conclusive, "no witness saw revision %d, though they saw later ones", c.head+1)
+	}
+}
+
+// takeWitnessed moves the head through all that the witnesses saw with no gap.
+func (c *checker) takeWitnessed() {
+	for c.changes[c.head+1] != nil {
+		c.push(c.changes[c.head+1])
+	}
+}
+
+// push makes the revision after the head.
+func (c *checker) push(changes []Item) {
+	c.head++
+	c.Revisions++
+	c.changes[c.head] = changes
+	for _, item := range changes {
+		c.versions[item.Key] = append(c.versions[item.Key], item)
 	}
 }
 
@@ -72,7 +90,9 @@ func (h *history) snapshot(filter Filter, revision int64) (items []Item) {
 	return items
 }
 
-func (h *history) holds(revision int64) bool { return h.base <= revision && revision <= h.head }
+func (h *history) holds(revision int64) bool {
+	return h.base <= revision && revision <= h.head && !h.wasSkipped(revision)
+}
 
 // frontier says, for each moment, the highest revision that any client had been shown. That is stricter than
 // counting acknowledged writes alone: a revision that anyone has seen is committed.

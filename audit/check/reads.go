@@ -108,6 +108,9 @@ func (c *checker) checkWatch(w *Watch) {
 	if err := c.replay(w); err != nil {
 		c.fail(Stream, "watch %+v of %+v after %d: %v", w.Exchange, w.Filter, w.After, err)
 	}
+	if count := len(w.Messages); c.wasSkipped(w.After) && count > 0 && w.Messages[count-1].Revision() > w.After {
+		c.fail(Stream, "watch %+v of %+v was served from revision %d, which the store had skipped", w.Exchange, w.Filter, w.After)
+	}
 	c.checkResumePoints(w)
 }
 
@@ -116,7 +119,7 @@ func (c *checker) replay(w *Watch) error {
 	var owed []Event // The rest of revision reached.
 	advance := func(to int64) {
 		for len(owed) == 0 && reached < min(to, c.head) {
-			reached++
+			reached = c.next(reached)
 			owed = c.eventsAt(w, reached)
 		}
 	}

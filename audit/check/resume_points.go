@@ -50,7 +50,7 @@ func (c *checker) passedInTime(writes []Write) map[visit]bool {
 	for _, w := range c.record.Watches {
 		for i := 1; w.HTTP && !w.Stock && !c.mayBePassedOn(w.Exchange, w.Filter) && i < len(w.Messages); i++ {
 			from, to := max(w.Messages[i-1].Revision(), c.base), min(w.Messages[i].Revision(), c.head)
-			for revision := from; revision < to; revision++ {
+			for revision := from; revision < to; revision = c.next(revision) {
 				if call, known := sent[revision]; known && w.Messages[i].At < call+advanceLimit && !c.mayHaveJoinedAfter(&w, call) {
 					passed[visit{w.Server, revision}] = true
 				}

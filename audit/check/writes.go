@@ -68,7 +68,7 @@ func (c *checker) checkWrites() (effective []Write) {
 			c.fail(Leases, "%+v still has keys after its revocation", lease)
 		}
 	}
-	for revision := c.base + 1; revision <= c.head; revision++ {
+	for revision := c.next(c.base); revision <= c.head; revision = c.next(revision) {
 		if foreign := len(c.changes[revision]) == 0; foreign || explained[revision] || c.isAdvance(revision) || c.checkLeaseEnd(revision, leases) {
 			continue
 		}
@@ -109,9 +109,11 @@ func (c *checker) checkAcknowledged(w Write, explained map[int64]bool) {
 	}
 }
 
+var advance = Write{Then: []Op{{Verb: Put, Span: Advance.Span(), Value: Blank}}}
+
 // isAdvance tells whether the revision is a cache's put of Advance, and nothing else.
 func (h *history) isAdvance(revision int64) bool {
-	_, changes := h.apply(Write{Then: []Op{{Verb: Put, Span: Advance.Span(), Value: Blank}}}, revision-1)
+	_, changes := h.apply(advance, revision-1)
 	return slices.Equal(changes, h.changes[revision])
 }
 

@@ -51,6 +51,14 @@ func (r *run) witness(ctx context.Context, s *server) {
 	})
 }
 
+// noteSkip reads all that a lone store holds after a restart, and lets the witness go on from there. Nothing else compacts what it has yet to see.
+func (r *run) noteSkip(ctx context.Context, s *server, to int64) {
+	if read, ok := r.rangeOf(ctx, s, Read{Filter: Filter{Span: Everything}, Freshness: Exact, Asked: to}); ok {
+		keep(r, &r.record.Skips, Skip{To: to, Items: read.Items, At: read.Return})
+		load.Raise(&r.witnessed, to)
+	}
+}
+
 // etcdWatcher is a client that takes its watch from server to server.
 func (r *run) etcdWatcher(number int, patient bool) func(context.Context, *rand.Rand) {
 	span := []Span{Pods, Quiet, Hot, Leased, Outside, Hot.From.Span(), Pods, Everything}[number%8]
@@ -100,6 +108,9 @@ func (r *run) watchThroughClient(ctx context.Context, s *server, w *Watch, reach
 	for response := range responses {
 		if response.Err() != nil {
 			r.noteIfTooOld(w, response.CompactRevision)
+			if w.Witness && w.TooOld > 0 && len(r.Stores) == 1 {
+				r.noteSkip(ctx, s, response.CompactRevision)
+			}
 			return
 		}
 		// The client hands a stream's progress to all its watches, even one that the server has only just heard of.

@@ -37,6 +37,11 @@ var text = func() string {
 // Size is how large a fleet is. Objects must be a multiple of 200, and at least 2,000.
 type Size struct{ Objects, PaddingBytes, Agents int }
 
+// Shrunk gives a fleet with about so many times fewer pods and agents.
+func (s Size) Shrunk(divisor int) Size {
+	return Size{Objects: s.podsInNamespace() / divisor * namespaces, PaddingBytes: s.PaddingBytes, Agents: s.Agents / divisor}
+}
+
 // version is one state of a pod. Each put has a token of its own, which with the key decides the whole pod,
 // so the history need not hold any bytes. Token 0 means that the pod is absent.
 type version struct {

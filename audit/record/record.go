@@ -27,7 +27,9 @@ type Record struct {
 	// Gateway is set if the caches stood in front of kube-apiserver.
 	Gateway *Gateway
 	// Edited is set if the clients wrote over HTTP. The record then has no other requests.
-	Edited  *Edited
+	Edited *Edited
+	// Skips are the restarts of a lone store.
+	Skips   []Skip
 	Writes  []Write
 	Reads   []Read
 	Watches []Watch
@@ -171,6 +173,13 @@ type Watch struct {
 type Fill struct {
 	Server   string
 	From, To time.Duration
+}
+
+// Skip is a restart of a lone store, which goes on at revision To and compacts all before. Items is what it then holds.
+type Skip struct {
+	To    int64
+	Items []Item
+	At    time.Duration
 }
 
 // Strike is the killing of the source that an edge was reading from.
