@@ -8,7 +8,7 @@ import (
 )
 
 // searchLimit bounds the steps of the search for what a lone store did just before a restart.
-const searchLimit = 200_000
+const searchLimit = 5000
 
 // skip is a lone store's jump from one revision to a much later one, which changes no key.
 type skip struct{ from, to int64 }
@@ -48,10 +48,8 @@ func (c *checker) bridge(s Skip) {
 			c.seen[revision] = s.At
 		}
 		c.Unwitnessed += int(c.head - from)
-	} else if t.steps > searchLimit {
-		c.fail(Conclusive, "the search for the writes after revision %d was too long", from)
 	} else {
-		c.fail(Durable, "no writes lead from revision %d to what the store held after its restart, at %v", from, s.At)
+		c.fail(Durable, "in %d steps, found no writes that lead from revision %d to what the store held after its restart, at %v", t.steps, from, s.At)
 	}
 	c.skips = append(c.skips, skip{c.head, s.To})
 	c.head = s.To - 1

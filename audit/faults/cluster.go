@@ -75,7 +75,7 @@ func (c *cluster) add(ctx context.Context, list *[]*node, kind, port string) *no
 
 func (c *cluster) addStores(ctx context.Context, binary string, s Scenario) {
 	if s.OnEtcd {
-		c.addEtcd(ctx, s.tool("bin/etcd"), s.Members)
+		c.addEtcd(ctx, s)
 		return
 	}
 	var members []string

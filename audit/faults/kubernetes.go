@@ -113,16 +113,21 @@ func (c *cluster) kubectl(s Scenario, input string, arguments ...string) string 
 	return strings.TrimSpace(string(output))
 }
 
-func (c *cluster) addEtcd(ctx context.Context, program string, size int) {
+func (c *cluster) addEtcd(ctx context.Context, s Scenario) {
 	var members []string
-	for range size {
+	for range s.Members {
 		n := c.add(ctx, &c.stores, "etcd", etcdPort)
 		members = append(members, n.name+"=http://"+n.ip+raftPort)
 	}
 	for _, n := range c.stores {
+		// Caches also dial the address that a member advertises. Only a fleet's have no way around the proxy.
+		advertised := n.url
+		if s.HasFleet() {
+			advertised = "http://" + n.ip + proxyPort
+		}
 		n.foreign, n.argv = true, []string{
-			program, "--name", n.name, "--data-dir", n.data, "--initial-cluster", strings.Join(members, ","),
-			"--listen-client-urls", n.url, "--advertise-client-urls", n.url,
+			s.tool("bin/etcd"), "--name", n.name, "--data-dir", n.data, "--initial-cluster", strings.Join(members, ","),
+			"--listen-client-urls", n.url, "--advertise-client-urls", advertised,
 			"--listen-peer-urls", "http://" + n.ip + raftPort, "--initial-advertise-peer-urls", "http://" + n.ip + raftPort,
 			"--quota-backend-bytes", fmt.Sprint(16 << 30),
 		}

@@ -112,7 +112,7 @@ var Sets = map[string][]Scenario{
 	}), atFullSize([]Scenario{
 		{Name: "fleet", lanes: [][]fault{{suspendMember, wipeDisks, oldDisks, killAllMembers, pauseMembers}, fleetCacheFaults, networkFaults}},
 		{Name: "fleet-edges", Edges: true, Resumable: 20 * time.Second, lanes: [][]fault{{killMembers, pauseMembers, killCaches}, {killAllCaches, killEdges, stopEdges, pauseEdges}, {cutOffEdges, tearJoins}}},
-		{Name: "fleet-edits", Edits: true, Balancer: true, Resumable: 20 * time.Second, lanes: [][]fault{{killMembers, pauseMembers, stopMembers}, append(slices.Clone(fleetCacheFaults), cutOffCaches)}},
+		{Name: "fleet-edits", Edits: true, Balancer: true, CacheFlags: []string{"--anonymous-writes", "always"}, Resumable: 20 * time.Second, lanes: [][]fault{{killMembers, pauseMembers, stopMembers}, append(slices.Clone(fleetCacheFaults), cutOffCaches)}},
 		{Name: "fleet-etcd", OnEtcd: true, CachesCopy: true, lanes: [][]fault{{killMembers, pauseMembers, killAllMembers}, fleetCacheFaults, {cutCachesFromStore}}},
 		{Name: "fleet-gateway", Kubernetes: "1.37", OnEtcd: true, CachesCopy: true, Balancer: true, lanes: [][]fault{{killMembers, pauseMembers, killAPIServer, pauseAPIServers}, fleetCacheFaults, {cutCachesFromStore, cutCachesFromAPIServers}}},
 		{Name: "fleet-api-only", Kubernetes: "1.34", OnEtcd: true, APIOnly: true, lanes: [][]fault{{killMembers, pauseMembers, killAPIServer, pauseAPIServers}, fleetCacheFaults, {cutCachesFromAPIServers}}},

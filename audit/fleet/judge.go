@@ -156,8 +156,11 @@ func (f *Fleet) verdict() check.Verdict {
 	if slices.Sort(f.writeRates); len(f.writeRates) > 0 {
 		v.Fleet.MedianWrites = f.writeRates[len(f.writeRates)/2]
 	}
-	if min(v.Acknowledged, v.Reads, v.Events, v.Progress, v.Fleet.Resumes, f.counted(countFromMemory)) == 0 {
-		f.fail(check.Conclusive, "the run lacks writes, reads, events, bookmarks, resumes or answers from memory")
+	if len(f.writeRates) == 0 || slices.Max(f.writeRates) < f.WritesPerSecond/20 {
+		f.fail(check.Conclusive, "in no second of the faults was a twentieth of the offered writes acknowledged")
+	}
+	if min(v.Reads, v.Events, v.Progress, v.Fleet.Resumes, f.counted(countFromMemory)) == 0 {
+		f.fail(check.Conclusive, "the run lacks reads, events, bookmarks, resumes or answers from memory")
 	}
 	return v
 }

@@ -170,6 +170,9 @@ func (f *Fleet) writeOverHTTP(client *http.Client, s *server, w write) bool {
 			return record.Acknowledged, f.judgeContents(s.url, &answer).revision
 		case 0, http.StatusGatewayTimeout:
 			return record.Unknown, 0
+		case http.StatusConflict, http.StatusTooManyRequests:
+		default:
+			f.fail(check.Conduct, "%s refused a good write with %d: %s", s.url, code, answer.Message)
 		}
 		return record.Refused, 0
 	})
