@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::archive::KindArchive;
 use super::definitions::Stamp;
@@ -179,7 +180,7 @@ impl Supplier {
             let long_past = LongPast {
                 shared: shared.clone(),
                 archive: archive.clone(),
-                located: Arc::default(),
+                looks: Arc::default(),
             };
             let run = Run {
                 long_past: long_past.clone(),
@@ -411,6 +412,8 @@ impl Run<'_> {
     async fn follow(&self, server: &Server) -> Result<(), Failure> {
         let Supplier { shared, kind, .. } = self.supplier;
         let source = in_time(Pinned::to(&shared.servers, server)).await??;
+        let preparing = self.long_past.clone().prepare(source.clone());
+        let _preparing = AbortOnDropHandle::new(tokio::spawn(preparing));
         let locating = async {
             let location = locate(shared, kind, &source).await?;
             self.check_schema(&source).await?;
