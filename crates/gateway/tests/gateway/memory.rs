@@ -27,6 +27,7 @@ pub const SPLIT_REVISION: i64 = 60;
 pub struct Contents {
     pub is_filling: bool,
     pub is_sick: bool,
+    pub has_many_pods: bool,
     /// Whether the store does not even tell its revision.
     pub is_cut_off: bool,
     pub was_restored: bool,
@@ -109,6 +110,10 @@ impl Memory for FakeMemory {
 
     fn is_sick(&self) -> bool {
         self.0.lock().is_sick
+    }
+
+    async fn has_many_pods(&self) -> bool {
+        self.0.lock().has_many_pods
     }
 
     async fn read(
