@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -456,6 +457,93 @@ func TestManagedClusterListsBesideItsWatch(t *testing.T) {
 			reader.fromMemory(path)
 			items, _ := reader.fromMemory(path)
 			assert.Contains(t, items, `"name":"b"`)
+		})
+
+		run("a kind starts over if its watch ends before its first list, but not for ever", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			path, create := define(t, "prong", "a")
+			var endedWatches atomic.Int64
+			var lastSent atomic.Value
+			resumed := make(chan struct{})
+			noteResume := sync.OnceFunc(func() { close(resumed) })
+			proxy.answer(func(request *http.Request) bool {
+				isDue := request.URL.Path == path && (isLongWatch(request) || isExactList(request))
+				if isLongWatch(request) && request.URL.Query().Get("resourceVersion") == lastSent.Load() {
+					noteResume()
+				}
+				select {
+				case <-resumed:
+					return false
+				default:
+					return isDue
+				}
+			}, func(w http.ResponseWriter, request *http.Request) {
+				if isExactList(request) {
+					select {
+					case <-resumed:
+						forwarder.ServeHTTP(w, request)
+					case <-request.Context().Done():
+					}
+					return
+				}
+				w.Header().Set("Content-Type", "application/json")
+				w.(http.Flusher).Flush()
+				// The watch ends between two changes. One that starts over begins after both.
+				number := endedWatches.Add(1)
+				create(fmt.Sprint("sent-", number))
+				create(fmt.Sprint("unsent-", number))
+				_, sent := fetch(t, client, "GET", fmt.Sprint(cluster.URL(), path, "/sent-", number), "")
+				_, revision := partsOfList(t, sent)
+				lastSent.Store(revision)
+				_, _ = fmt.Fprintf(w, `{"type":"ADDED","object":%s}`+"\n", strings.TrimSpace(sent))
+			})
+			// Only the second of these begins after the last write.
+			reader.fromMemory(path)
+			items, _ := reader.fromMemory(path)
+			assert.Greater(t, endedWatches.Load(), int64(1))
+			assert.EqualValues(t, 2*endedWatches.Load(), strings.Count(items, `sent-`))
+		})
+
+		run("a short resume of a large kind fetches the replaced versions by name", func(t *testing.T, reader managedReader, proxy *processProxy) {
+			etcd := harness.EtcdClient(t, store, store.Stores[0].Endpoint)
+			put := func(name, color string) clientv3.Op {
+				const object = `{"apiVersion":"example.com/v1","kind":"Xrod","metadata":{"name":%q,"labels":{"color":%q}}}`
+				return clientv3.OpPut("/registry/example.com/rods/"+name, fmt.Sprintf(object, name, color))
+			}
+			// These are there before the kind's watch cache, so no replay brings them.
+			objects := []clientv3.Op{put("leaves", "red"), put("joins", "blue"), put("stays", "red")}
+			for number := range 10_100 {
+				objects = append(objects, put(fmt.Sprint("other-", number), "blue"))
+			}
+			for batch := range slices.Chunk(objects, 128) {
+				sure(etcd.Txn(t.Context()).Then(batch...).Commit())
+			}
+			path, _ := define(t, "rod")
+			awaitWatchCache(t, client, cluster.URL()+path)
+			_, list := fetch(t, client, "GET", cluster.URL()+path+"?limit=1", "")
+			_, revision := partsOfList(t, list)
+			for _, change := range []clientv3.Op{put("leaves", "blue"), put("joins", "red"), put("stays", "red"), put("new", "red")} {
+				sure(etcd.Do(t.Context(), change))
+			}
+			write(t, "POST", "/api/v1/namespaces/default/secrets", `{"metadata":{"generateName":"later"}}`)
+			reader.fromMemory(path + "?labelSelector=color%3Dred")
+
+			var fetches atomic.Int64
+			proxy.answer(func(request *http.Request) bool {
+				if isExactList(request) && request.URL.Query().Get("fieldSelector") == "metadata.name=leaves" {
+					fetches.Add(1)
+				}
+				return false
+			}, nil)
+			var watch *http.Response
+			require.Eventually(t, func() bool {
+				watch = reader.openWatch(path+"?labelSelector=color%3Dred&", revision)
+				return watch.Header.Get(fromMemoryHeader) != ""
+			}, harness.Patience, 100*time.Millisecond)
+			next := eventsOf(watch)
+			for _, event := range []string{`"DELETED".*"leaves"`, `"ADDED".*"joins"`, `"MODIFIED".*"stays"`, `"ADDED".*"new"`} {
+				require.Regexp(t, event, next())
+			}
+			assert.Positive(t, fetches.Load())
 		})
 
 		t.Run("the changes that wait for a list are bounded in bytes", func(t *testing.T) {

@@ -30,6 +30,9 @@ pub struct Contents {
     pub has_many_pods: bool,
     /// Whether the store does not even tell its revision.
     pub is_cut_off: bool,
+    /// How long each question for that waits, and how many there have been.
+    pub revision_delay: Option<std::time::Duration>,
+    pub revisions_asked_for: usize,
     pub was_restored: bool,
     pub verdict: Verdict,
     /// What `verdict` becomes with the next probe.
@@ -208,8 +211,13 @@ impl Memory for FakeMemory {
     }
 
     async fn store_revision(&self) -> anyhow::Result<i64> {
-        anyhow::ensure!(!self.0.lock().is_cut_off, "the store does not answer");
+        let delay = self.0.lock().revision_delay;
+        if let Some(delay) = delay {
+            tokio::time::sleep(delay).await;
+        }
         let mut contents = self.0.lock();
+        contents.revisions_asked_for += 1;
+        anyhow::ensure!(!contents.is_cut_off, "the store does not answer");
         contents.verdict = contents
             .unnoticed_verdict
             .take()

@@ -1,6 +1,10 @@
 //! A question that has got no answer is asked again, or elsewhere, with no other client's help.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use http_body_util::BodyExt;
+use tidemark_gateway::Awaited;
 
 use crate::apiserver::PODS;
 use crate::world::{World, eventually, get, source, until_it_goes_to, within_a_minute};
@@ -48,17 +52,37 @@ async fn the_feature_gates_are_asked_for_again_while_the_first_answer_is_awaited
 }
 
 #[tokio::test]
-async fn a_silent_cache_is_waited_for_only_once_by_all_who_ask_it_together() {
+async fn a_silent_cache_is_waited_for_only_once_by_all_who_ask_it_together_or_soon_after() {
     let world = World::new(1);
     let gateway = world.ready_gateway().await;
     until_it_goes_to(&gateway, &world.certified("ann"), PODS, "memory").await;
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let caches = world.memory.0.lock().other_caches.take().unwrap();
-    let ask = |()| caches.ask(silent.local_addr().unwrap(), None, Default::default());
-    let answers = futures::future::join_all([(); 3].map(ask)).await;
-    assert!(answers.iter().all(Result::is_err));
+    let ask = |awaited| caches.ask(silent.local_addr().unwrap(), awaited, Default::default());
+    for _ in 0..2 {
+        let questions = [Some(Awaited::Past), None, Some(Awaited::State)].map(ask);
+        assert!(join_all(questions).await.iter().all(Result::is_err));
+    }
     silent.set_nonblocking(true).unwrap();
     assert_eq!(silent.incoming().map_while(Result::ok).count(), 1);
+}
+
+#[tokio::test]
+async fn a_kind_is_not_located_again_until_a_silent_store_answers() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    world.memory.0.lock().is_cut_off = true;
+    world.memory.0.lock().revision_delay = Some(Duration::from_millis(100));
+    get(&gateway, &ann, PODS, &[]).await;
+    let asked = || world.memory.0.lock().revisions_asked_for;
+    let wanted = asked() + 6;
+    eventually("the store is asked again", || asked() >= wanted).await;
+    // Each attempt asks kube-apiserver once whether it knows this field.
+    let seen = world.script.lock().seen.clone();
+    let attempts = seen.iter().filter(|it| it.uri.contains("spec.nodeName"));
+    assert!(attempts.count() <= 1);
+    world.memory.0.lock().is_cut_off = false;
+    until_it_goes_to(&gateway, &ann, PODS, "memory").await;
 }
 
 #[tokio::test]

@@ -4,7 +4,9 @@
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
+use futures::future::ready;
 use futures::{FutureExt, StreamExt};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use prost::Message;
@@ -30,6 +32,10 @@ struct Member {
     holds_pages: Arc<AtomicBool>,
     pages_asked_for: Arc<AtomicUsize>,
     feeds_asked_for: Arc<AtomicUsize>,
+    /// So many of its first feeds send nothing more.
+    silent_feeds: Arc<AtomicUsize>,
+    /// How long each linearizable read takes.
+    read_delay: Duration,
 }
 
 impl Member {
@@ -70,6 +76,9 @@ impl Member {
         if is_held || (!range.serializable && self.lags.load(SeqCst)) {
             std::future::pending::<()>().await;
         }
+        if !range.serializable && !self.read_delay.is_zero() {
+            tokio::time::sleep(self.read_delay).await;
+        }
         match store.try_range(range).await {
             Ok(mut answer) => {
                 let header = answer.header.as_mut().filter(|_| self.hides_id);
@@ -87,8 +96,7 @@ impl Member {
         let bytes = (first.iter().flatten()).find_map(|frame| frame.data_ref());
         let is_sentinel =
             bytes.is_some_and(|it| String::from_utf8_lossy(it).contains("tidemark-probe"));
-        self.feeds_asked_for
-            .fetch_add((!is_sentinel).into(), SeqCst);
+        let earlier_feeds = (self.feeds_asked_for).fetch_add((!is_sentinel).into(), SeqCst);
         if is_sentinel && self.keeps_running {
             return answer_with(WatchResponse::default()).map(|body| {
                 let message = BodyStream::new(body).take(1);
@@ -101,7 +109,12 @@ impl Member {
         let frames = futures::stream::iter(first).chain(frames);
         let body = Body::new(StreamBody::new(frames));
         let answer = store.channel.oneshot(http::Request::from_parts(head, body));
-        (answer.await).unwrap_or_else(|_| Status::unavailable("").into_http())
+        let answer = (answer.await).unwrap_or_else(|_| Status::unavailable("").into_http());
+        let is_heard = move || is_sentinel || earlier_feeds >= self.silent_feeds.load(SeqCst);
+        answer.map(|body| {
+            let frames = BodyStream::new(body).filter(move |_| ready(is_heard()));
+            Body::new(StreamBody::new(frames))
+        })
     }
 }
 
@@ -214,6 +227,36 @@ async fn the_feed_never_opens_at_a_member_that_may_lack_what_the_cache_holds() {
         asked(&lagging)
     };
     assert_eq!(moves(1).await, moves(2).await);
+}
+
+/// etcd serves a watch that has fallen behind in bursts, and a new one would be further behind.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_feed_stays_for_a_while_with_a_member_whose_watch_is_silent_but_whose_reads_are_current()
+ {
+    let mut cluster = Cluster::start(1, 0).await;
+    // The member has twice as long as a probe takes to show that it is current, so this leaves it slack.
+    let member = Member {
+        read_delay: Duration::from_millis(150),
+        ..Member::default()
+    };
+    start_cache(&mut cluster, &[&member]).await;
+    cluster.ready().await;
+    let (disk, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    // By the second of these, the watch that began with the copy has been replaced.
+    for name in ["first", "second"] {
+        cache.reached(put(disk, name).await).await;
+    }
+
+    let (feeds, began) = (member.feeds_asked_for.load(SeqCst), Instant::now());
+    member.silent_feeds.store(feeds, SeqCst);
+    put(disk, "withheld").await;
+    let list = eventually("a list", async || {
+        Some(cache.http().get(PODS).await).filter(|it| it.status == 200)
+    });
+    assert!(list.await.text().contains("withheld"));
+    // Any other member is left after 0.3 s. A busy machine only makes this longer.
+    let stayed = began.elapsed();
+    assert!(stayed > Duration::from_secs(2), "{stayed:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
