@@ -97,6 +97,32 @@ async fn in_front_of_kube_apiserver_no_port_goes_round_rbac() {
     assert!(error.contains("cannot read /no/such/ca.crt"), "{error}");
 }
 
+/// Tests and benchmarks use the script, which also takes an inherited socket. Users get the command's file.
+#[tokio::test]
+async fn the_script_and_the_command_print_the_same_rules_for_the_balancer() {
+    let (listen, caches) = ("127.0.0.1:7000", ["127.0.0.2:7001", "127.0.0.3:7002"]);
+    let mut script = Command::new(format!("{DEPLOY}/../scripts/haproxy-config"));
+    let of_script = script
+        .env_remove("THREADS")
+        .env_remove("SHARING")
+        .arg(listen)
+        .args(caches)
+        .output()
+        .unwrap();
+    let list = caches.join(",");
+    let command = ["balancer", "config", "--listen", listen, "--caches", &list];
+    let of_command = tidemark(command).await.success();
+    // Each names its internal sockets, and the place of the Lua file, in its own way.
+    let rules = |text: &str| {
+        let is_shared = |word: &&str| !word.contains("abns@") && !word.contains("haproxy.lua");
+        let rule = |line: &str| Vec::from_iter(line.split(' ').filter(is_shared)).join(" ");
+        Vec::from_iter(text.lines().map(rule))
+    };
+    let of_script = String::from_utf8(of_script.stdout).unwrap();
+    assert!(of_script.contains(caches[1]), "{of_script}");
+    assert_eq!(rules(&of_script), rules(&of_command));
+}
+
 /// Runs the file that we ship before the cluster's one cache. Returns its address, and a client of it.
 async fn start_balancer(cluster: &Cluster) -> (Process, String, Http) {
     let (_, cache) = cluster.caches[0].url.split_once("://").unwrap();
