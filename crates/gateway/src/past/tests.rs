@@ -292,7 +292,7 @@ async fn changes_that_are_about_to_be_forgotten_come_from_whichever_server_is_we
 
 #[tokio::test(start_paused = true)]
 async fn healthy_servers_get_a_watch_for_each_half_second_and_a_restarted_one_shortens_no_past() {
-    for (firsts, most_watches) in [([0; 3], 27), ([0, 90_000, 0], 40), ([90_000, 0, 0], 40)] {
+    for (firsts, most_watches) in [([0; 3], 22), ([0, 90_000, 0], 40), ([90_000, 0, 0], 40)] {
         let servers = firsts.map(|first| Full::new(first, 50));
         let replayer = Replayer::new(servers.clone().map(|it| it as _).into());
         let replayed = replayer.replay(10_000, HEAD, usize::MAX).await;
@@ -434,21 +434,23 @@ async fn a_quiet_kinds_watch_is_left_to_wait_for_its_bookmark() {
 
 #[tokio::test(start_paused = true)]
 async fn a_replay_that_cannot_reach_far_enough_is_abandoned_at_the_first_refusals() {
-    let (servers, began) = (
-        [300, 300, 1400].map(|opening| Full::new(50_000, opening)),
-        Instant::now(),
-    );
-    let replayer = Replayer {
-        is_useless_above: Arc::new(|floor| floor > 20_000),
-        is_doubtful: true,
-        changes_per_revision: 1.0,
-        ..Replayer::new(servers.clone().map(|it| it as _).into())
-    };
-    let replayed = replayer.replay(10_000, HEAD, usize::MAX).await;
-    assert_eq!((replayed.floor, replayed.changes.len()), (HEAD, 0));
-    assert_eq!(servers.map(|it| *it.watches.lock()), [1; 3]);
-    assert!((50_000..52_000).contains(&replayed.abandoned_at.unwrap()));
-    assert!(began.elapsed() < Duration::from_millis(1500));
+    for openings in [[50; 3], [300, 300, 1400]] {
+        let servers = openings.map(|opening| Full::new(50_000, opening));
+        let began = Instant::now();
+        let replayer = Replayer {
+            is_useless_above: Arc::new(|floor| floor > 20_000),
+            is_doubtful: true,
+            changes_per_revision: 1.0,
+            ..Replayer::new(servers.clone().map(|it| it as _).into())
+        };
+        let replayed = replayer.replay(10_000, HEAD, usize::MAX).await;
+        assert_eq!((replayed.floor, replayed.changes.len()), (HEAD, 0));
+        assert_eq!(servers.map(|it| *it.watches.lock()), [1; 3]);
+        // It names what the quickest server had when it refused, and ends with the slowest one's refusal.
+        let oldest = 50_000 + 3 * openings[0] as i64;
+        assert_eq!(replayed.abandoned_at, Some(oldest + 1));
+        assert!(began.elapsed() < Duration::from_millis(openings[2] + 50));
+    }
 }
 
 #[tokio::test(start_paused = true)]

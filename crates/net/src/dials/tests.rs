@@ -223,15 +223,15 @@ fn behind_a_full_link_a_node_takes_only_the_handshakes_that_it_needs() {
         ..FAST
     };
     // The third program has dialled long before the others, or long after.
-    for lone_port in [39_000, 42_000] {
+    for (lone_port, most_missed) in [(39_000, 4), (42_000, 8)] {
         let mut calls = calls_of([[go(10), go(4), go(1)]; 1000]);
         let lone = calls.iter_mut().filter(|it| it.program.dials == 1);
         lone.for_each(|it| it.dial.port = lone_port);
         let seen = play_in(world, &calls);
         assert_eq!(seen.connected.len(), 3000);
         // A lone dial is worth one guess, and a few are not found by it.
-        assert!(seen.failed <= 10, "{}", seen.failed);
-        assert!(seen.handshakes <= 1000 * 7 / 2, "{}", seen.handshakes);
+        assert!(seen.failed <= most_missed, "{}", seen.failed);
+        assert!(seen.handshakes <= 3030, "{}", seen.handshakes);
     }
 }
 
