@@ -51,6 +51,10 @@ func (c *checker) bridge(s Skip) {
 	} else {
 		c.fail(Durable, "in %d steps, found no writes that lead from revision %d to what the store held after its restart, at %v", t.steps, from, s.At)
 	}
+	if s.To <= max(c.head, t.last)+1 {
+		c.fail(Stream, "at %v the witness was told that revision %d is too old, though the store had skipped none", s.At, s.To-1)
+		return
+	}
 	c.skips = append(c.skips, skip{c.head, s.To})
 	c.head = s.To - 1
 	c.push([]Item{})

@@ -33,6 +33,7 @@ type node struct {
 	foreign             bool // It is not Tidemark, so it may exit as it likes.
 	process             *os.Process
 	exited              chan struct{}
+	starts              int
 	deaths              int // That nobody asked for.
 }
 
@@ -186,7 +187,7 @@ func (n *node) start() {
 	_, err = os.Stat(filepath.Join(n.data, "member"))
 	must(command.Start())
 	exited := make(chan struct{})
-	n.process, n.exited = command.Process, exited
+	n.process, n.exited, n.starts = command.Process, exited, n.starts+1
 	go func() {
 		_ = command.Wait() // Most are killed.
 		close(exited)

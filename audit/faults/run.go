@@ -3,6 +3,7 @@ package faults
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log"
 	"math/rand/v2"
 	"os"
@@ -39,6 +40,9 @@ func (s Scenario) Run(binary, directory string, seed uint64) (r *record.Record, 
 			return err
 		}
 		r.Breaches = append(r.Breaches, breaches...)
+		if restarts := c.stores[0].starts - 1; len(r.Skips) > restarts {
+			r.Breaches = append(r.Breaches, fmt.Sprintf("the store skipped ahead %d times, in %d restarts", len(r.Skips), restarts))
+		}
 		if s.CompactEvery == 0 && s.StoreFlags == nil && s.CacheFlags == nil {
 			r.Resumable = 45 * time.Second // The default window, less a margin for witnesses that saw a revision late.
 		}

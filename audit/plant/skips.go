@@ -25,6 +25,10 @@ var LoneFaults = []Fault{
 		return slices.Delete(items, at, at+1)
 	})},
 	{"a restart brings back an earlier disk", check.Durable, inSkip(func(r *Record, _ []Item) []Item { return r.Skips[0].Items })},
+	{"the store compacts what its witness has yet to see", check.Stream, func(r *Record) bool {
+		r.Skips = slices.Insert(r.Skips, 0, Skip{To: r.Base + 1})
+		return true
+	}},
 	{"a watch is served from a skipped revision", check.Stream, func(r *Record) bool {
 		return first(r.Watches, func(w *Watch) bool { return w.After == r.Skips[0].To && len(w.Messages) > 0 }, func(w *Watch) { w.After-- })
 	}},
