@@ -75,11 +75,6 @@ impl LongPast {
         })
     }
 
-    /// Whether other processes have been asked where they keep the kind.
-    pub(super) fn has_looked(&self) -> bool {
-        !self.looks.lock().is_empty()
-    }
-
     /// Whether `process` keeps the kind in our store. Once that is so, it is not asked again.
     async fn locate_at(&self, process: &Pinned) -> Option<()> {
         let found = {

@@ -73,21 +73,13 @@ impl Standbys {
     pub async fn keep_looking(&self) -> Infallible {
         let servers = &self.past.shared.servers;
         let mut reports = servers.reports.subscribe();
-        let pause = || {
-            sleep(Duration::from_secs_f64(rand::random_range(
-                LOOK_DELAY_SECONDS,
-            )))
-        };
-        // Then the look costs nothing more, and a replay may soon make the followed process late.
-        if !self.past.has_looked() {
-            pause().await;
-        }
         loop {
+            let delay = rand::random_range(LOOK_DELAY_SECONDS);
+            sleep(Duration::from_secs_f64(delay)).await;
             reports.mark_unchanged();
             let looks = (0..servers.all().count()).map(|it| timeout(LOOK_TIMEOUT, self.look(it)));
             join_all(looks).await;
             _ = timeout(LOOK_INTERVAL, reports.changed()).await;
-            pause().await;
         }
     }
 
