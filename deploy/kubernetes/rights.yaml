@@ -96,7 +96,7 @@ spec:
       resourceRules:
         - {apiGroups: [""], resources: [configmaps], verbs: [get], namespaces: [kube-system]}
       nonResourceRules:
-        - {nonResourceURLs: [/metrics/slis, /version, /flagz, /openid/v1/jwks], verbs: [get]}
+        - {nonResourceURLs: [/metrics/slis, /version, /api, /flagz, /openid/v1/jwks], verbs: [get]}
     - subjects:
         - {kind: User, user: {name: "tidemark:front-proxy-check"}}
       resourceRules:

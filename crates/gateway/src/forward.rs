@@ -18,7 +18,8 @@ use tokio::runtime::Handle;
 use tokio::time::sleep;
 
 use crate::apiservers::{
-    ApiServers, AsCaller, Connection, OUR_MARK, Sent, Subjects, USUAL_PREFIX, remove_headers,
+    ApiServers, AsCaller, Connection, OUR_MARK, Pinned, Sent, Subjects, USUAL_PREFIX,
+    remove_headers,
 };
 use crate::attributes::has_broken_escape;
 use crate::caller::Credential;
@@ -50,8 +51,9 @@ const CANCELLATIONS_PER_PAUSE: usize = 64;
 const CANCELLATION_PAUSE: Duration = Duration::from_millis(100);
 const MAX_PACING: Duration = Duration::from_secs(5);
 
-/// A response, and the HTTP/2 connection on which it occupies a stream until its body ends.
-pub type Forwarded = (Response<Body>, Option<Arc<Connection>>);
+/// A response, the HTTP/2 connection on which it occupies a stream until its body ends, and
+/// [its source](Sent::informers_source).
+pub type Forwarded = (Response<Body>, Option<Arc<Connection>>, Option<Pinned>);
 
 /// One request to pass on.
 pub struct Errand<'a> {
@@ -125,17 +127,19 @@ impl Errand<'_> {
             None => Some(servers.stranger_turn(!body.is_end_stream()).await?),
             Some(_) => None,
         };
+        let sent = request.send(servers, body).await?;
+        let source = sent.informers_source(servers)?;
         let Sent {
             response,
             connection,
             ..
-        } = request.send(servers, body).await?;
+        } = sent;
         // A tunnel that kube-apiserver has not taken over would speak with the front proxy's certificate.
         if response.status() == StatusCode::SWITCHING_PROTOCOLS && !self.is_upgrade() {
             let why = "kube-apiserver switched protocols, which the request did not ask for";
             return Err(Refusal::OutcomeUnknown(why.into()));
         }
-        Ok((self.relay(servers, response), connection))
+        Ok((self.relay(servers, response), connection, source))
     }
 
     pub fn guard(&self, servers: &Arc<ApiServers>) -> Guard {

@@ -48,6 +48,13 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// For an answer that an informer might keep, from a build that the record of defaults may lack.
+    pub fn unrecorded_build(why: &str) -> Self {
+        Self::RetryLater(format!(
+            "cannot record the release and feature gates of the kube-apiserver that has answered: {why}"
+        ))
+    }
+
     /// Its cause, if it is a 410.
     pub fn expiry(&self) -> Option<Expiry> {
         match self {

@@ -17,10 +17,11 @@ use tokio::time::timeout;
 
 use super::failure::{Failed, MAX_TURNED_AWAY, Progress};
 use super::front_proxy::Link;
+use super::process::Process;
 use super::server::{own_message, read_whole};
 use super::startup::Startup;
 use super::unknown_headers::UnknownHeaders;
-use super::{Answer, ApiServers, Connection, Lane, Query, Server, Subjects};
+use super::{Answer, ApiServers, Connection, Lane, Pinned, Query, Server, Subjects};
 use crate::caller::Credential;
 use crate::refusal::Refusal;
 use crate::replay::Replayable;
@@ -37,6 +38,24 @@ pub struct Sent {
     /// The HTTP/2 connection on which it occupies a stream until its body ends.
     pub connection: Option<Arc<Connection>>,
     startup: Startup,
+    /// For a read that feeds an informer, the position of its server and the process there.
+    origin: Option<anyhow::Result<(usize, Process)>>,
+}
+
+impl Sent {
+    /// The process that has given objects to an informer's read, if it was one. It fails if that is not known.
+    pub fn informers_source(&self, servers: &Arc<ApiServers>) -> Result<Option<Pinned>, Refusal> {
+        let status = self.response.status();
+        let has_objects = status.is_success() || status == StatusCode::SWITCHING_PROTOCOLS;
+        match self.origin.as_ref().filter(|_| has_objects) {
+            None => Ok(None),
+            Some(Ok((position, process))) => {
+                let server = &servers.servers[*position];
+                Ok(Some(Pinned::at(servers, server, process.clone())))
+            }
+            Some(Err(why)) => Err(Refusal::unrecorded_build(&format!("{why:#}"))),
+        }
+    }
 }
 
 /// A request that kube-apiserver is to take for the caller's own.
@@ -134,12 +153,7 @@ impl AsCaller<'_> {
                 }
             };
             let Failed { why, progress } = match outcome {
-                Ok(sent) => {
-                    if self.feeds_informer && sent.response.status().is_success() {
-                        server.has_fed_informer.notify_one();
-                    }
-                    return self.screen(server, sent).await;
-                }
+                Ok(sent) => return self.screen(server, sent).await,
                 Err(failed) => failed,
             };
             failure = format!("{why:#}");
@@ -211,20 +225,32 @@ impl AsCaller<'_> {
             };
             let head = self.head_for(server, shared.as_deref(), unshared.as_mut());
             let head = head.await?;
+            let mut origin = None;
             let (connection, startup) = match (shared, &mut unshared) {
                 (shared, Some(sender)) => {
                     let names = shared.as_ref().and_then(|it| it.identity_headers.as_ref());
                     let link = &mut Link::Unshared(server, sender);
-                    (None, server.startup_on(link, names, token).await)
+                    let startup = server.startup_on(link, names, token).await;
+                    if self.feeds_informer {
+                        origin =
+                            Some(Box::pin(server.origin_on(link, names, startup, token)).await);
+                    }
+                    (None, startup)
                 }
                 (shared, None) => {
                     let (connection, startup) = checked(server, shared, token).await?;
+                    if self.feeds_informer {
+                        origin =
+                            Some(Box::pin(server.origin_at(&connection, startup, token)).await);
+                    }
                     (Some(connection), startup)
                 }
             };
-            anyhow::Ok((head, connection, unshared, startup))
+            anyhow::Ok((head, connection, unshared, startup, origin))
         };
-        let (head, connection, unshared, startup) = preparing.await.map_err(Failed::unsent)?;
+        let (head, connection, unshared, startup, origin) =
+            preparing.await.map_err(Failed::unsent)?;
+        let origin = origin.map(|it| Ok((servers.position_of(server), it?)));
         // One that has lost etcd may lack a right that was granted through another.
         let has_a_better = !server.is_ready.load(Relaxed) && !servers.is_none_ready();
         let startup = if has_a_better {
@@ -250,6 +276,7 @@ impl AsCaller<'_> {
                 response: answer.map_err(|_| Failed::unanswered(&server.url))??,
                 connection: None,
                 startup,
+                origin,
             });
         }
         let connection = connection.expect("there is one connection or the other");
@@ -261,6 +288,7 @@ impl AsCaller<'_> {
             response,
             connection: Some(connection),
             startup,
+            origin,
         })
     }
 

@@ -10,6 +10,7 @@ pub(crate) mod handshake;
 mod health;
 mod kubeconfig;
 mod named_authorities;
+mod origin;
 mod other_cache;
 mod outer_proxies;
 mod pinned;
@@ -185,7 +186,7 @@ impl ApiServers {
 
     /// Waits until a starting cache knows which of the ready servers have recorded defaults, or has given up.
     pub async fn await_names(&self) {
-        if self.servers.len() > 1 && !self.is_api_only() {
+        if self.servers.len() > 1 {
             for server in self.servers.iter().filter(|it| it.is_ready.load(Relaxed)) {
                 server.was_named.cancelled().await;
             }

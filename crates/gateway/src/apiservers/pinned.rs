@@ -12,7 +12,7 @@ use tokio::time::sleep_until;
 
 use super::process::Process;
 use super::server::read_whole;
-use super::{Answer, ApiServers, Connection, Dedicated, Lane, Query, Server};
+use super::{Answer, ApiServers, Connection, Dedicated, Lane, Query, Reach, Server};
 
 /// A balancer that takes its servers in turn comes round within this many connections.
 const MAX_DIALS: usize = 6;
@@ -32,19 +32,20 @@ impl Pinned {
     /// Whichever process answers at `server`, which is one of `servers`.
     pub async fn to(servers: &Arc<ApiServers>, server: &Server) -> anyhow::Result<Self> {
         let process = server.connection(Lane::Own).await?.process.clone();
-        Ok(Self {
-            servers: servers.clone(),
-            position: servers.position_of(server),
-            process: process.expect("our own connections name their process"),
-        })
+        let process = process.expect("our own connections name their process");
+        Ok(Self::at(servers, server, process))
     }
 
     /// The process that `connection` leads to.
     pub fn like(servers: &Arc<ApiServers>, connection: &Dedicated) -> Self {
+        Self::at(servers, connection.server, connection.process.clone())
+    }
+
+    pub(super) fn at(servers: &Arc<ApiServers>, server: &Server, process: Process) -> Self {
         Self {
             servers: servers.clone(),
-            position: servers.position_of(connection.server),
-            process: connection.process.clone(),
+            position: servers.position_of(server),
+            process,
         }
     }
 
@@ -79,6 +80,13 @@ impl Pinned {
         let is_ready = |server: &Server| server.is_ready.load(Relaxed);
         !is_ready(self.server()) && self.servers.servers.iter().any(is_ready)
             || self.servers.is_alone_in_silence(self.server())
+    }
+
+    /// Returns once nobody answers at its address.
+    pub async fn is_gone(&self) {
+        while *self.server().reach.lock() != Reach::Gone {
+            sleep_until(next_beat(POLL_INTERVAL)).await;
+        }
     }
 
     /// Returns once requests cannot reach the process, because only others answer at its address, or nobody

@@ -24,7 +24,7 @@ use scopeguard::ScopeGuard;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tidemark_net::{Io, Security, is_loopback_url};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, OnceCell, watch};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -67,8 +67,6 @@ pub struct Server {
     pub has_recorded_defaults: AtomicBool,
     /// Cancelled once that has first been looked at.
     pub was_named: CancellationToken,
-    /// Notified when it has answered an informer's read.
-    pub has_fed_informer: Notify,
     /// Whether its latest check got no answer at all. One that is only busy, or waits for etcd, gives some.
     pub(super) is_silent: watch::Sender<bool>,
     pub(super) reach: Mutex<Reach>,
@@ -118,6 +116,8 @@ pub struct Connection {
     pub(super) unknown_headers: UnknownHeaders,
     /// On our own lane, the process at the other end.
     pub process: Option<Process>,
+    /// The same on the callers' lanes, once an informer's read has [needed that](super::origin).
+    pub(super) origin: OnceCell<Process>,
     pub(super) readiness: Readiness,
     pub(super) startup: StartupCheck,
     /// How many requests were given up on it before their answer began.
@@ -252,7 +252,6 @@ impl Server {
             has_dialed: Notify::new(),
             has_recorded_defaults: false.into(),
             was_named: CancellationToken::new(),
-            has_fed_informer: Notify::new(),
             processes_met: AtomicUsize::new(0),
             pools: Default::default(),
             exclusive: Mutex::default(),
@@ -492,6 +491,7 @@ impl Server {
             unknown_headers: UnknownHeaders::default(),
             sender,
             process,
+            origin: OnceCell::new(),
             readiness: Readiness::new(self),
             startup: StartupCheck::default(),
             max_streams,

@@ -124,7 +124,7 @@ impl Server {
 
     /// The headers that authenticate the question. A cache with a certificate has no token of its own
     /// for the connections that show none.
-    fn asker(
+    pub(super) fn asker(
         &self,
         names: Option<&IdentityHeaders>,
         token: Option<&HeaderValue>,

@@ -177,6 +177,7 @@ impl Gateway {
             fence: None,
             // One that impersonates is no plain read.
             feeds_informer: request.method == Method::GET
+                && !self.servers.is_api_only()
                 && kind_of(request).is_some_and(|it| self.routes.may_have_floor(&it)),
         };
         // A later page may be refused because its kind's CRD cannot be read, which shows that there is one.
@@ -214,7 +215,10 @@ impl Gateway {
             fence,
             ..unchanged
         };
-        let (mut response, stream) = self.send(&errand, body).await?;
+        let (mut response, stream, source) = self.send(&errand, body).await?;
+        if let Some(source) = source {
+            Box::pin(self.forwarded_builds.admit(source)).await?;
+        }
         // It was spared these checks, as a caller who would be turned away.
         if why.is_denial() && response.status().is_success() {
             self.require_trusted_revision(visit).await?;
@@ -291,7 +295,7 @@ impl Gateway {
         visit: &Visit<'_>,
         errand: &Errand<'_>,
     ) -> Result<Option<Response<Body>>, Refusal> {
-        let (mut response, stream) = self.send(errand, Body::empty()).await?;
+        let (mut response, stream, _) = self.send(errand, Body::empty()).await?;
         match response.status().as_u16() {
             401 | 403 | 429 => {}
             // An authorizer has failed. A list also gets this for a revision that etcd has lost.

@@ -32,7 +32,7 @@ use crate::fallback::Fallback;
 use crate::flow_control::FlowControl;
 use crate::form;
 use crate::forward::Cancellations;
-use crate::kinds::{ApiOnly, KindReport, Routes, Sharding};
+use crate::kinds::{ApiOnly, ForwardedBuilds, KindReport, Routes, Sharding, Shared};
 use crate::memory::SharedMemory;
 use crate::metrics::{Exporter, Metrics};
 use crate::passed_watch::PassedWatch;
@@ -56,6 +56,7 @@ pub struct Gateway {
     servers: Arc<ApiServers>,
     authorities: Arc<ClientAuthorities>,
     routes: Arc<Routes>,
+    forwarded_builds: ForwardedBuilds,
     sharding: Sharding,
     rights: Arc<Rights>,
     resume_points: Arc<ResumePoints>,
@@ -135,12 +136,8 @@ impl Gateway {
             ));
             Arc::new(ApiOnly::new(spread, options.cache_secrets))
         });
-        upkeep.spawn(crate::kinds::follow(
-            servers.clone(),
-            memory.clone(),
-            routes.clone(),
-            api_only,
-        ));
+        let of_kinds = Shared::new(servers.clone(), memory.clone(), routes.clone(), api_only);
+        upkeep.spawn(crate::kinds::follow(of_kinds.clone()));
         upkeep.spawn(routes.clone().prepare_pods());
         let watch_timeouts = Arc::<WatchTimeouts>::default();
         upkeep.spawn(watch_timeouts.clone().keep_measuring(servers.clone()));
@@ -155,6 +152,7 @@ impl Gateway {
             servers,
             authorities,
             routes,
+            forwarded_builds: ForwardedBuilds::new(of_kinds),
             sharding: Sharding::default(),
             rights: rights.into(),
             resume_points,

@@ -36,6 +36,11 @@ impl KnownDefaults {
         name.get_or_try_init(|| ask(source)).await.cloned()
     }
 
+    /// The same, if it has named them already.
+    pub fn known_of(&self, source: &Pinned) -> Option<String> {
+        self.entry(source).get().cloned()
+    }
+
     /// Those of the process that was met last at `server`, if it has named them.
     pub fn last_known_at(&self, server: &Server) -> Option<String> {
         let known = self.0.lock();

@@ -9,6 +9,7 @@ mod defaults;
 mod definitions;
 pub(crate) mod discovery;
 mod first_floor;
+mod forwarded_builds;
 mod hedge;
 mod json;
 mod late_servers;
@@ -43,6 +44,7 @@ use self::defaults::KnownDefaults;
 use self::definitions::{DEFINITIONS_PREFIX, Definitions, Stamp};
 use self::discovery::{SERVICES_PREFIX, foreign_services, listable_kinds, service_name};
 pub use self::first_floor::has_stayed_since;
+pub use self::forwarded_builds::ForwardedBuilds;
 pub use self::long_past::LongPast;
 use self::reason::Reason;
 use self::reflector::Reflector;
@@ -84,7 +86,7 @@ pub const READ_PREFIXES: [&str; 3] = [
 ];
 
 /// What all suppliers use.
-struct Shared {
+pub struct Shared {
     servers: Arc<ApiServers>,
     memory: SharedMemory,
     routes: Arc<Routes>,
@@ -93,6 +95,21 @@ struct Shared {
 }
 
 impl Shared {
+    pub fn new(
+        servers: Arc<ApiServers>,
+        memory: SharedMemory,
+        routes: Arc<Routes>,
+        api_only: Option<Arc<ApiOnly>>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            servers,
+            memory,
+            routes,
+            defaults: KnownDefaults::default(),
+            api_only,
+        })
+    }
+
     /// Returns once the store shows a definition or an APIService that has changed after `since`.
     async fn kinds_changed(&self, mut since: Option<Position>) {
         if let Some(api_only) = &self.api_only {
@@ -117,25 +134,13 @@ impl Shared {
     }
 }
 
-/// Keeps `routes` true for good.
-pub async fn follow(
-    servers: Arc<ApiServers>,
-    memory: SharedMemory,
-    routes: Arc<Routes>,
-    api_only: Option<Arc<ApiOnly>>,
-) {
+/// Keeps the routes true for good.
+pub async fn follow(shared: Arc<Shared>) {
     let surveyor = Surveyor {
-        shared: Arc::new(Shared {
-            servers,
-            memory,
-            routes,
-            defaults: KnownDefaults::default(),
-            api_only,
-        }),
+        shared: shared.clone(),
         definitions: Definitions::default(),
         running: BTreeMap::new(),
     };
-    let shared = surveyor.shared.clone();
     let noting = async {
         if shared.api_only.is_none() {
             let naming = upgrade::keep_naming(&shared);

@@ -11,20 +11,19 @@ use futures::future::join_all;
 use tidemark_kube::Definition;
 use tidemark_net::next_beat;
 use tidemark_net::threads::run_pooled;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::Shared;
 use super::defaults::{minor_in, release_in};
 use super::listing::list;
-use super::location::{Failure, shares_prefix};
+use super::location::Failure;
 use crate::apiservers::{Pinned, Server};
 use crate::exemption::{
     Comparison, Digest, Exemption, FormsNote, Removal, ShownForms, Verdict, note_shown_forms,
 };
 use crate::floor::defaults_in;
 use crate::memory::current_state;
-use crate::{Kind, List, Recording, State};
+use crate::{Kind, List, State};
 
 /// How long after the cache's start forwarded reads wait for the first names.
 const FIRST_NAMES_PATIENCE: Duration = Duration::from_secs(3);
@@ -40,6 +39,9 @@ const LIST_PAUSE: Duration = Duration::from_millis(250);
 
 /// Asks each ready process for its defaults ahead of need, so that kinds and forwarded reads can choose among them.
 pub async fn keep_naming(shared: &Shared) {
+    if shared.servers.all().count() == 1 {
+        return;
+    }
     let each = shared.servers.all().map(|it| keep_naming_one(shared, it));
     let giving_up = async {
         sleep(FIRST_NAMES_PATIENCE).await;
@@ -48,49 +50,23 @@ pub async fn keep_naming(shared: &Shared) {
     tokio::join!(join_all(Vec::from_iter(each)), giving_up);
 }
 
-/// It also holds unrecorded defaults that an informer has been given after all, so that their end is a removal.
 async fn keep_naming_one(shared: &Shared, server: &Server) -> Infallible {
-    let ask = async |must_be_recorded: bool| {
+    let ask = async || {
         let process = Pinned::to(&shared.servers, server).await.ok()?;
         let name = shared.defaults.of(&process).await.ok()?;
-        let is_recorded = defaults_in(&*current_state(&*shared.memory).await).contains(&name);
-        // Under another cluster's prefix, they would end that cluster's watches.
-        let must_hold = must_be_recorded && !is_recorded && shares_prefix(shared).await.ok()?;
-        Some((name, is_recorded, must_hold))
+        Some(defaults_in(&*current_state(&*shared.memory).await).contains(&name))
     };
-    let mut held: Option<(String, watch::Receiver<Recording>)> = None;
-    let (mut reports, mut has_fed_informer) = (shared.servers.reports.subscribe(), false);
-    // With nothing to choose among, its name matters only from then on.
-    if shared.servers.all().count() == 1 {
-        server.has_fed_informer.notified().await;
-        has_fed_informer = true;
-    }
+    let mut reports = shared.servers.reports.subscribe();
     loop {
-        // Only a record from after the answer will do: informers list at the very moment of a removal.
-        let is_proven = has_fed_informer
-            && matches!(
-                timeout(NAMING_TIMEOUT, shared.memory.prove_fresh()).await,
-                Ok(Ok(()))
-            );
-        let found = match server.is_ready.load(Relaxed) {
-            true => (timeout(NAMING_TIMEOUT, ask(has_fed_informer)).await).unwrap_or(None),
+        let is_recorded = match server.is_ready.load(Relaxed) {
+            true => timeout(NAMING_TIMEOUT, ask()).await.unwrap_or(None),
             false => None,
         };
-        has_fed_informer &= found.is_none() || !is_proven;
-        (server.has_recorded_defaults).store(matches!(found, Some((_, true, _))), Relaxed);
-        if found.is_some() {
+        (server.has_recorded_defaults).store(is_recorded == Some(true), Relaxed);
+        if is_recorded.is_some() {
             server.was_named.cancel();
         }
-        let name = found.as_ref().map(|(name, ..)| name);
-        held.take_if(|(held, hold)| Some(&*held) != name && *hold.borrow() != Recording::Pending);
-        if let Some((name, _, true)) = found {
-            let hold = shared.memory.hold_defaults(&name);
-            held = Some((name, hold));
-        }
-        tokio::select! {
-            () = server.has_fed_informer.notified() => has_fed_informer = true,
-            _ = timeout_at(next_beat(NAMING_INTERVAL), reports.changed()) => {}
-        }
+        _ = timeout_at(next_beat(NAMING_INTERVAL), reports.changed()).await;
     }
 }
 

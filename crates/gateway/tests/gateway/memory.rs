@@ -22,6 +22,7 @@ use crate::world::eventually;
 pub const REVISION: i64 = 100;
 /// The only one that changed several objects.
 pub const SPLIT_REVISION: i64 = 60;
+pub const RECORD: &str = "tidemark%defaults";
 
 #[derive(Clone, Default)]
 pub struct Contents {
@@ -47,6 +48,8 @@ pub struct Contents {
     /// Those that the cache gets only with its next proof.
     pub unseen_own_keys: BTreeMap<String, Vec<u8>>,
     pub is_full: bool,
+    /// Whether the defaults that it holds stay out of [`RECORD`].
+    pub is_slow_to_record: bool,
     /// A read with the option `slow=1` sets this, and waits until it is cleared.
     pub has_slow_read: bool,
     /// How many lists it has been shown.
@@ -86,6 +89,10 @@ impl FakeMemory {
         let release = |name: &str| name.split(' ').next().unwrap().to_owned();
         held.map(|(name, _)| release(name)).collect()
     }
+}
+
+pub fn record_of(names: &[String]) -> Vec<u8> {
+    json!({"defaults": names, "since": 0}).to_string().into()
 }
 
 pub fn pods(count: usize) -> Vec<Value> {
@@ -243,6 +250,11 @@ impl Memory for FakeMemory {
 
     fn hold_defaults(&self, name: &str) -> watch::Receiver<Recording> {
         let mut contents = self.0.lock();
+        if !contents.is_slow_to_record {
+            let mut names = Vec::from_iter(contents.defaults.keys().cloned());
+            names.push(name.into());
+            contents.own_keys.insert(RECORD.into(), record_of(&names));
+        }
         let recorded = || watch::Sender::new(Recording::Since(0));
         let recording = contents.defaults.entry(name.into());
         recording.or_insert_with(recorded).subscribe()
