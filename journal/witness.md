@@ -18,7 +18,7 @@ With a pause in place of each kill, 0.7.0 passed all three scripts.
 | The last three puts and two deletions | Nearly every later loss, since real objects carry times. It often outlasts a compaction | Five reads, beside that one |
 | A running sum of the digests of all events since that note, with up to 16 checkpoints | Every later loss under the cache's prefix, even of an object that came and went | A replay, if etcd is at most 30,000 revisions past a checkpoint that it has not compacted |
 
-A cache writes the note when it starts, unless the note is etcd's last write, and every 10,000 revisions. If the note is still there and etcd is still in the term in which it was written,
+A cache writes the note when it starts or copies again, unless the note is etcd's last write, and every 10,000 revisions. If the note is still there and etcd is still in the term in which it was written,
 the reads settle it. That is nearly every plain restart of a cache. At first a surviving process was enough, [which was wrong](bugs/stranded_member_hides_rollback.md). A finding counts as lost writes do for a running cache: the note says so, and all caches refuse revisions until the operator acts.
 An acceptance, or a proper restore that another cache has judged, settles an old witness. A cache behind another keeps none, since the first has seen all that it has.
 

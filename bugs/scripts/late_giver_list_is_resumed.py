@@ -22,6 +22,8 @@ def relay():
     def pump(source, sink):
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 20):
+                # The giver is to hear from the note alone, as if the finder could not write this key.
+                data = data.replace(b"tidemark%wrong-copy", b"tidemark%wrong-copz")
                 sink.sendall(data.replace(b"pod-real", b"pod-rear") if falsifies[0] else data)
 
     while True:

@@ -12,6 +12,6 @@ Status: fixed.
 **Fix.** A list or watch is forwarded to a build of the record, while one is ready. A starting cache holds such a read for up to 3 s to find out which those are. If another answers all the same, the cache holds its defaults for as long as it stays ready.
 Holding those of every ready process would be simpler. But then each restart of a canary that nobody has read from would make the fleet relist.
 
-**What is left.** If no recorded build answers, the other is recorded only after its answer. The cache misses one that ends in that moment, and builds that share one address.
+**What was left.** The other build was recorded only after its answer, which took [another fix](unnamed_build_answers_forwarded_list.md).
 
 **Test.** `TestGatewayForwardsListsToTheRecordedBuildWhileOneIsReady`, `TestGatewayRecordsEveryBuildThatHasAnsweredAForwardedList` and `bugs/scripts/forwarded_list_keeps_unrecorded_defaults.py`.

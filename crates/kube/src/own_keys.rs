@@ -57,6 +57,11 @@ pub fn record_key(prefix: &str) -> String {
     [prefix.trim_end_matches('/'), RECORD_NAME].concat()
 }
 
+/// The empty key that a cache writes when it finds its copy of the objects under `prefix` to be wrong.
+pub fn wrong_copy_key(prefix: &str) -> String {
+    format!("{}{OWN_NAME}wrong-copy", normal_prefix(prefix))
+}
+
 /// The prefix whose record `key` is, if it is one.
 pub fn prefix_of_record(key: &[u8]) -> Option<String> {
     let stem = key.strip_suffix(RECORD_NAME.as_bytes())?;

@@ -25,7 +25,7 @@ use crate::slices::fetch_slices;
 use crate::timing::{IDLE_WATCHER_GRACE, MAX_BACKFILL_REST, REFILL_DELAY, TRIM_INTERVAL};
 use crate::trimmed::Trimmed;
 use crate::upstream::{
-    Backfill, Batch, Compacted, Copy, Found, Past, Upstream, audit_copy, intake,
+    Backfill, Batch, Compacted, Copy, Found, Past, Upstream, WrongCopyAlarm, audit_copy, intake,
 };
 use crate::window_clock::WindowClock;
 
@@ -128,6 +128,7 @@ struct Ingest<'a> {
     audit: Option<AbortOnDropHandle<bool>>,
     /// Completes if the check of another cache fails.
     wrong_copy_elsewhere: BoxFuture<'static, ()>,
+    alarm: WrongCopyAlarm,
     _fetching_slices: AbortOnDropHandle<std::convert::Infallible>,
     /// `None` while the window cannot be extended.
     backfill: Option<Backfill>,
@@ -150,6 +151,7 @@ impl<'a> Ingest<'a> {
     ) -> Self {
         let (upstream, slices) = (&mirror.upstream, &mirror.slices);
         (upstream.members.recent.lock()).begin(start.era, start.revision);
+        upstream.restores.begin_feed(start.era, start.revision);
         *mirror.trimmed.lock() = Trimmed::default();
         let refills = !matches!(course.phase, Phase::Edge(_));
         let mut trims = tokio::time::interval(TRIM_INTERVAL);
@@ -171,6 +173,7 @@ impl<'a> Ingest<'a> {
             copy: None,
             audit: None,
             wrong_copy_elsewhere: upstream.restores.wrong_copy_since(start.revision).boxed(),
+            alarm: WrongCopyAlarm::new(upstream),
             _fetching_slices: AbortOnDropHandle::new(tokio::spawn(fetching)),
             backfill: None,
             trims,
@@ -264,15 +267,11 @@ impl<'a> Ingest<'a> {
                 is_right = when_present(self.audit.as_mut()) => {
                     self.audit = None;
                     if !is_right.expect("a check does not panic") {
-                        return self.reject_copy(true).await;
+                        let raised_at = self.alarm.raise(self.upstream).await;
+                        return self.reject_copy(true, raised_at).await;
                     }
                 }
-                () = &mut self.wrong_copy_elsewhere => {
-                    tracing::error!(
-                        "another cache has found that its copy differs from etcd, and that may have come from this one; copying etcd, and watchers must list again"
-                    );
-                    return self.reject_copy(false).await;
-                }
+                () = &mut self.wrong_copy_elsewhere => return self.reject_copy(false, None).await,
                 // A watcher may have come from a cache that still served the wrong copy.
                 _ = wrong_until.changed(), if self.phase.is_serving() => {
                     if *wrong_until.borrow() > self.start.revision.0 {
@@ -291,10 +290,19 @@ impl<'a> Ingest<'a> {
         }
     }
 
-    async fn reject_copy(&mut self, has_found: bool) -> Input {
+    /// Other caches may have served the wrong copy up to just before the alarm was `raised_at`.
+    async fn reject_copy(&mut self, has_found: bool, raised_at: Option<Revision>) -> Input {
+        if !has_found {
+            tracing::error!(
+                "another cache has found that its copy differs from etcd, and that may have come from this one; copying etcd, and watchers must list again"
+            );
+        }
         self.is_wrong = true;
-        let (era, through) = (self.start.era, self.through);
-        self.upstream.reject_copy(era, through, has_found).await;
+        let through = raised_at.map_or(self.through, |it| self.through.max(it - 1));
+        (self
+            .upstream
+            .reject_copy(self.start.era, through, has_found))
+        .await;
         Input::Overtaken
     }
 
@@ -377,6 +385,10 @@ impl<'a> Ingest<'a> {
         let mut events = 0;
         let before = self.history.draft().revision();
         while let Some(Ok(mut batch)) = next {
+            if let Some(raised_at) = self.alarm.raised_in(&batch.changes) {
+                self.reject_copy(false, Some(raised_at)).await;
+                return Err(Compacted);
+            }
             let keeper = &self.upstream.definitions;
             if !keeper.claim_if_occupied(self.mirror).await || !self.follow_definitions(&mut batch)
             {

@@ -303,6 +303,17 @@ impl Restores {
         self.follows_etcd.load(Relaxed)
     }
 
+    /// Call when a feed begins after `start`. Only a new note can cover the writes that come with its copy.
+    pub fn begin_feed(&self, era: Era, start: Revision) {
+        let mut state = self.state.lock();
+        if self.wants_events() && era >= state.evidence_era {
+            (state.evidence).add_events(start.0, Events::default(), start.0);
+            if state.evidence.needs_new_note(start.0) {
+                self.reading_wanted.notify_one();
+            }
+        }
+    }
+
     /// Call with the feed's events above `after` and up to `through`, before clients hear of them.
     pub async fn add_events(&self, era: Era, after: Revision, events: Events, through: Revision) {
         {
@@ -598,7 +609,7 @@ impl State {
         self.take_note(&taken.stored);
         let is_note_too_old = self.evidence.needs_new_note(taken.reading.revision);
         let reading = &Reading {
-            is_note_too_old: self.keeps_witness && is_note_too_old,
+            is_note_too_old: is_note_too_old && !server.is_cache(),
             ..taken.reading
         };
         self.last_judged = Some(server.clone());

@@ -31,7 +31,7 @@ pub use intake::intake;
 pub use members::{Answer, Followed, Members, RollCall, Server, ServerId, is_broken};
 pub use old_states::OldStates;
 pub use past_sizes::PastSizes;
-pub use peers::{PeerPort, SHARING_PATH, audit_copy, keep_offered};
+pub use peers::{PeerPort, SHARING_PATH, WrongCopyAlarm, audit_copy, keep_offered};
 pub use refill::{Copy, refill};
 pub use replaced::ReplacedVersions;
 pub use retry::{Failures, Patience};

@@ -11,6 +11,7 @@ use futures::{FutureExt, StreamExt};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use prost::Message;
 use tidemark_proto::etcdserverpb::{RangeRequest, WatchResponse};
+use tokio::sync::Notify;
 use tonic::Status;
 use tonic::body::Body;
 use tower::ServiceExt;
@@ -28,6 +29,8 @@ struct Member {
     /// Servers with the same id have only one vote.
     hides_id: bool,
     refuses_feeds: Arc<AtomicBool>,
+    /// Ends the feeds that are open.
+    feeds_end: Arc<Notify>,
     /// While this is set, a request for a page of the copy is never answered.
     holds_pages: Arc<AtomicBool>,
     pages_asked_for: Arc<AtomicUsize>,
@@ -110,10 +113,16 @@ impl Member {
         let body = Body::new(StreamBody::new(frames));
         let answer = store.channel.oneshot(http::Request::from_parts(head, body));
         let answer = (answer.await).unwrap_or_else(|_| Status::unavailable("").into_http());
+        let end = async move {
+            match is_sentinel {
+                true => std::future::pending().await,
+                false => self.feeds_end.notified().await,
+            }
+        };
         let is_heard = move || is_sentinel || earlier_feeds >= self.silent_feeds.load(SeqCst);
         answer.map(|body| {
             let frames = BodyStream::new(body).filter(move |_| ready(is_heard()));
-            Body::new(StreamBody::new(frames))
+            Body::new(StreamBody::new(frames.take_until(end)))
         })
     }
 }
@@ -312,4 +321,63 @@ async fn a_rollback_during_a_restarted_caches_copy_is_compared_with_its_witness(
     cache.resume();
     let is_refusing = async || cache.metric("tidemark_cache_revisions_refused").await == 1.0;
     until("the verdict", is_refusing).await;
+}
+
+async fn await_note_after(disk: &Node, revision: i64) {
+    let request = || RangeRequest {
+        key: tidemark_kube::own_keys::RESTORE_NOTE.into(),
+        ..RangeRequest::default()
+    };
+    until("a new note", async || {
+        let notes = disk.etcd().try_range(request()).await.unwrap().kvs;
+        notes.iter().any(|it| it.mod_revision > revision)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_witness_covers_a_write_that_came_with_a_second_copy() {
+    let mut cluster = Cluster::start(1, 0).await;
+    put(&cluster.stores[0], "kept").await;
+    let member = Member::default();
+    start_cache(&mut cluster, &[&member]).await;
+    cluster.ready().await;
+    let (disk, cache) = (&cluster.stores[0], &cluster.caches[0]);
+    member.refuses_feeds.store(true, SeqCst);
+    let feeds_before = member.feeds_asked_for.load(SeqCst);
+    until("the feed's end", async || {
+        member.feeds_end.notify_waiters();
+        member.feeds_asked_for.load(SeqCst) > feeds_before
+    })
+    .await;
+    // A restart would have the cache write its note anyway.
+    disk.pause();
+    let backup = disk.copy_disk();
+    disk.resume();
+    let lost = put(disk, "lost").await;
+    disk.etcd().put_eventually("/other", "").await;
+    let last = disk.etcd().put_eventually("/other", "").await;
+    disk.etcd().compact(last).await;
+    member.refuses_feeds.store(false, SeqCst);
+    await_note_after(disk, lost).await;
+    cache.reached(last).await;
+    assert_eq!(cache.metric("tidemark_cache_refills_total").await, 2.0);
+
+    cache.stop().await;
+    roll_back(disk, &backup, last).await;
+    cache.start();
+    cache.listening().await;
+    let is_refusing = async || cache.metric("tidemark_cache_revisions_refused").await == 1.0;
+    until("the verdict", is_refusing).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_with_no_file_covers_its_copy_by_a_new_note_too() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let url = Member::default().start(&cluster).await;
+    for _ in 0..2 {
+        let copied = put(&cluster.stores[0], "copied").await;
+        cluster.add_cache(&url, &["--stateless"]).start();
+        await_note_after(&cluster.stores[0], copied).await;
+    }
 }

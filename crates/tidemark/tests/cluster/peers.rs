@@ -24,6 +24,7 @@ const PODS: &str = "/api/v1/pods";
 const POD_COUNT: usize = 300;
 const ALWAYS: &[&str] = &["--peers", "always"];
 const KEYS_FROM_PEERS: &str = "tidemark_cache_keys_from_peers_total";
+const ALARM: &str = "/registry/tidemark%wrong-copy";
 const WRONG_COPIES: &str = "tidemark_cache_wrong_peer_copies_total";
 
 /// What one cache takes for etcd.
@@ -282,6 +283,12 @@ async fn a_wrong_value_is_found_and_no_cache_goes_on_from_it_even_after_a_restar
     })
     .await;
     assert!(taker.log().contains("pod-150"), "{}", taker.log());
+    let alarm = RangeRequest {
+        key: ALARM.into(),
+        ..RangeRequest::default()
+    };
+    let store = cluster.stores[0].etcd();
+    assert_eq!(store.try_range(alarm).await.unwrap().count, 1);
     assert_eq!(moved_watch.next_change().await["object"]["code"], 410);
     withheld.holds_pages.store(false, SeqCst);
     taker.restart().await;
@@ -296,6 +303,20 @@ async fn a_wrong_value_is_found_and_no_cache_goes_on_from_it_even_after_a_restar
         let mut watch = cache.http().watch(&resume).await;
         assert_eq!(watch.next().await["object"]["code"], 410);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_stops_at_the_alarm_on_its_feed_although_the_note_says_nothing() {
+    let mut cluster = start_store().await;
+    FakeEtcd::default().start_cache(&mut cluster, &[]).await;
+    cluster.ready().await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let listed = revision_of(&cache.http().json(PODS).await);
+    let resume = format!("{PODS}?watch=true&resourceVersion={listed}");
+    let mut watch = cache.http().watch(&resume).await;
+    store.put(ALARM, "").await;
+    store.put_pod("later", "n1").await;
+    assert_eq!(watch.next_change().await["object"]["code"], 410);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,6 +4,7 @@
 //! and its [`past`] from those that [`give`], and [`audit`]s that copy afterwards. Each transfer obeys
 //! [`super::transfer`]. See journal/read-once.md.
 
+mod alarm;
 mod audit;
 mod credential;
 mod give;
@@ -26,6 +27,7 @@ use tidemark_net::Dialer;
 use tidemark_proto::tidemark::v1::Offer;
 use tokio_util::sync::CancellationToken;
 
+pub use self::alarm::WrongCopyAlarm;
 pub use self::audit::{Unchecked, audit_copy};
 pub use self::give::SHARING_PATH;
 use self::offers::Offers;

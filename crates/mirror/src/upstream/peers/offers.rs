@@ -100,7 +100,7 @@ fn key_prefix(upstream: &Upstream) -> String {
 }
 
 /// Calls etcd on the connection that the probes trust.
-async fn call<T, F: Future<Output = tonic::Result<tonic::Response<T>>>>(
+pub(super) async fn call<T, F: Future<Output = tonic::Result<tonic::Response<T>>>>(
     upstream: &Upstream,
     call: impl FnOnce(Channel) -> F,
 ) -> anyhow::Result<T> {
