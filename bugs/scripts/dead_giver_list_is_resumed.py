@@ -47,7 +47,10 @@ def attempt(rig, number):
     need(until(lambda: metric(FULL2, "tidemark_cache_wrong_peer_copies_total"), 20, 0.005), "the wrong copy was not found")
     if CASE == "frozen":
         giver.send_signal(signal.SIGSTOP)
-    need(until(lambda: (rig.dir / f"{THIRD}.log").read_text().count("another cache has found") > number, 5, 0.005), "the third cache has not heard")
+    need(
+        until(lambda: (rig.dir / f"{THIRD}.log").read_text().count("another cache has found") > number, 5, 0.005),
+        "the third cache has not heard",
+    )
     end = time.time() + (5 if CASE == "frozen" else 0.1)
     while time.time() < end:
         store.put("/registry/pods/d/other", pod("other"))
