@@ -9,8 +9,10 @@ After the cache's restart, or during another copy, the client resumed with no 41
 
 **Cause.** A new feed leaves a gap in the witness, which only a new note covers. The witness learnt of the gap with that feed's first events. A cache with no file never renewed the note, though it compares the same evidence during a copy.
 
-**Fix.** The gap is noted when the feed begins, and brings the next reading forward. Every cache that follows etcd itself renews the note.
+**Fix.** The gap is noted when the feed begins, and brings the next reading forward. A cache with no file renews the note from its second feed on. Until then it holds a whole copy to compare.
 
-**Test.** `a_witness_covers_a_write_that_came_with_a_second_copy`, `a_cache_with_no_file_covers_its_copy_by_a_new_note_too`, and `bugs/scripts/witness_lacks_copied_write.py`.
+**Test.** `a_witness_covers_a_write_that_came_with_a_second_copy`, `a_cache_with_no_file_covers_a_second_copy_by_a_new_note_too`, and `bugs/scripts/witness_lacks_copied_write.py`.
 
-**Cost.** With `--stateless`, a cache now writes the note at its start and every 10,000 revisions, as the others do.
+**Limit.** The note is written about 50 ms after the feed begins. etcd must outlive that, as a cache must outlive the write of its file.
+
+**Tried first.** Renewing at every start with `--stateless` too. Five tests rest on such a cache taking no revision of its own, and failed.

@@ -95,6 +95,8 @@ struct State {
     /// It holds nothing of the eras before `evidence_era`, whose histories may be gone.
     evidence: Evidence,
     evidence_era: Era,
+    /// How many feeds have begun.
+    feeds: u64,
     /// Those of the cache's earlier runs, until they have been judged. The file stays as it is until then.
     earlier_witnesses: Vec<Witness>,
     /// Whether the latest probe was answered by etcd itself, and the cache has a directory.
@@ -306,6 +308,7 @@ impl Restores {
     /// Call when a feed begins after `start`. Only a new note can cover the writes that come with its copy.
     pub fn begin_feed(&self, era: Era, start: Revision) {
         let mut state = self.state.lock();
+        state.feeds += 1;
         if self.wants_events() && era >= state.evidence_era {
             (state.evidence).add_events(start.0, Events::default(), start.0);
             if state.evidence.needs_new_note(start.0) {
@@ -607,9 +610,11 @@ impl State {
             }
         }
         self.take_note(&taken.stored);
+        // A cache with no file compares its evidence only while it copies again.
+        let needs_evidence = self.keeps_witness || (self.feeds > 1 && !server.is_cache());
         let is_note_too_old = self.evidence.needs_new_note(taken.reading.revision);
         let reading = &Reading {
-            is_note_too_old: is_note_too_old && !server.is_cache(),
+            is_note_too_old: needs_evidence && is_note_too_old,
             ..taken.reading
         };
         self.last_judged = Some(server.clone());

@@ -335,12 +335,13 @@ async fn await_note_after(disk: &Node, revision: i64) {
     .await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_witness_covers_a_write_that_came_with_a_second_copy() {
+/// Has a write come with a second copy. Returns a disk from before that, and the last revision.
+async fn copy_again_and_await_note(arguments: &[&str]) -> (Cluster, tempfile::TempDir, i64) {
     let mut cluster = Cluster::start(1, 0).await;
     put(&cluster.stores[0], "kept").await;
     let member = Member::default();
-    start_cache(&mut cluster, &[&member]).await;
+    let url = member.start(&cluster).await;
+    cluster.add_cache(&url, arguments).start();
     cluster.ready().await;
     let (disk, cache) = (&cluster.stores[0], &cluster.caches[0]);
     member.refuses_feeds.store(true, SeqCst);
@@ -362,7 +363,13 @@ async fn a_witness_covers_a_write_that_came_with_a_second_copy() {
     await_note_after(disk, lost).await;
     cache.reached(last).await;
     assert_eq!(cache.metric("tidemark_cache_refills_total").await, 2.0);
+    (cluster, backup, last)
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_witness_covers_a_write_that_came_with_a_second_copy() {
+    let (cluster, backup, last) = copy_again_and_await_note(&[]).await;
+    let (disk, cache) = (&cluster.stores[0], &cluster.caches[0]);
     cache.stop().await;
     roll_back(disk, &backup, last).await;
     cache.start();
@@ -372,12 +379,6 @@ async fn a_witness_covers_a_write_that_came_with_a_second_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cache_with_no_file_covers_its_copy_by_a_new_note_too() {
-    let mut cluster = Cluster::start(1, 0).await;
-    let url = Member::default().start(&cluster).await;
-    for _ in 0..2 {
-        let copied = put(&cluster.stores[0], "copied").await;
-        cluster.add_cache(&url, &["--stateless"]).start();
-        await_note_after(&cluster.stores[0], copied).await;
-    }
+async fn a_cache_with_no_file_covers_a_second_copy_by_a_new_note_too() {
+    copy_again_and_await_note(&["--stateless"]).await;
 }
