@@ -119,17 +119,14 @@ func (f *Fleet) Run(caches Caches, during func()) (check.Verdict, error) {
 	writers, readers := f.crews.New(), f.crews.New()
 	f.startWriters(writers)
 	f.startReaders(readers)
-	await := f.awaiter("the start")
-	f.awaitWatchers(await, func(w *watcher) bool { return w.reached.Load() > 0 })
-	f.Log.Println("every watcher has a state")
-
-	meter := f.crews.New()
-	meter.Go(func() { f.meter(meter.Ctx) })
-	during()
-	meter.Stop()
+	f.metering(func() {
+		f.awaitWatchers(f.awaiter("the start"), func(w *watcher) bool { return w.reached.Load() > 0 })
+	})
+	f.Log.Println("the faults begin")
+	f.writeRates = f.metering(during)
 	writers.Stop()
 
-	await = f.awaiter("the faults ended")
+	await := f.awaiter("the faults ended")
 	f.settle(await)
 	readers.Cancel()
 	await("the members to show every revision that a client was given", func() bool {
@@ -167,15 +164,22 @@ func (f *Fleet) startReaders(crew *load.Crew) {
 	}
 }
 
-// meter logs each second, which helps to match a violation with a fault.
-func (f *Fleet) meter(ctx context.Context) {
-	for ctx.Err() == nil {
-		writes, events := f.counted(countAcknowledged), f.counted(countEvents)
-		load.Sleep(ctx, time.Second)
-		writes, events = f.counted(countAcknowledged)-writes, f.counted(countEvents)-events
-		f.writeRates = append(f.writeRates, writes)
-		f.Log.Printf("%d writes, %d events, %d open watches", writes, events, f.openWatches.Load())
-	}
+// metering logs each second of some phase, which helps to trace a violation. It gives the writes in each.
+func (f *Fleet) metering(phase func()) (writeRates []int) {
+	meter := f.crews.New()
+	meter.Go(func() {
+		for meter.Ctx.Err() == nil {
+			writes, states, events := f.counted(countAcknowledged), f.counted(countStates), f.counted(countEvents)
+			load.Sleep(meter.Ctx, time.Second)
+			writes, states, events = f.counted(countAcknowledged)-writes, f.counted(countStates)-states, f.counted(countEvents)-events
+			writeRates = append(writeRates, writes)
+			f.Log.Printf("%d writes, %d states, %d events, %d open watches; the witnesses lack %d revisions",
+				writes, states, events, f.openWatches.Load(), max(0, f.known.Load()-f.history.head.Load()))
+		}
+	})
+	phase()
+	meter.Stop()
+	return writeRates
 }
 
 func (f *Fleet) awaiter(since string) load.Awaiter {
@@ -205,7 +209,7 @@ func (f *Fleet) settle(await load.Awaiter) {
 		})
 	}
 	f.awaitWatchers(await, func(w *watcher) bool { return f.isUpToDate(w, last) })
-	f.Log.Println("every watcher is up to date")
+	f.Log.Println("the last reads begin")
 	var reading sync.WaitGroup
 	for _, s := range f.members {
 		reading.Go(func() {
