@@ -4,6 +4,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Lost data
 
+- [A writer's lease ends if it begins to renew it during a long write in etcd](long_write_ends_moved_lease.md) (**open**)
+- [A long write in etcd ended a writer's lease unless a cache had granted it](long_write_ends_lease_from_etcd.md)
 - [A member with hardly any processor time lets renewed leases end](starved_member_ends_leases.md) (**open**)
 - [After a rollback of etcd, a compare with a lost version outside the prefix replaces a confirmed write](lost_write_outside_prefix_passes_compare.md) (**open**)
 - [A renewal that waited for etcd's list ended its client's other leases](other_lease_ends_granters_lease.md)

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `only_its_granter_renews_a_lease_while_etcd_lists_no_keys`.
 
-**What is left.** That tester also ended the granter's lease when its client renewed 1,000 leases from elsewhere during a write of 8 s. By reading, their repeats fill the client's share of seats, and the stream is read no further.
+**What was left,** until [a later fix](long_write_ends_lease_from_etcd.md). That tester also ended the granter's lease when its client renewed 1,000 leases from elsewhere during a write of 8 s. By reading, their repeats fill the client's share of seats, and the stream is read no further.

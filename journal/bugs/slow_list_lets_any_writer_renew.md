@@ -13,7 +13,7 @@ So a writer can keep keys alive that it may not write. It can neither read nor c
 When the list is late, a renewal goes ahead only if the id fits its caller. Any other waits for the list. Every cache can check that with no state, also after a restart.
 With 31 random bits and 32 of hash, a writer with a million leases would draw a used id in one grant of 2,000.
 
-**Cost.** A writer that renews a lease which another has granted, which it got from etcd itself or from 0.7.0, or whose id it chose, can lose it during a write that outlasts the lease.
+**Cost.** A writer that renews a lease which another has granted, which it got from etcd itself or from 0.7.0, or whose id it chose, can lose it during a write that outlasts the lease. [A later fix](long_write_ends_lease_from_etcd.md) spares one that was renewing it before.
 A granter can still renew during such a write when only others' keys are on its lease.
 
 **Why no cache can keep every rightful lease.** etcd takes renewals during such a write, and leases run out, but it lists no keys. Take two runs. In one, a key that the caller may write was put on the lease

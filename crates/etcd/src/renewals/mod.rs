@@ -7,6 +7,7 @@
 mod attempt;
 mod batches;
 mod granter;
+mod kept;
 mod resend;
 mod rights;
 
@@ -24,6 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use self::batches::Batches;
+use self::kept::KeptLeases;
 use crate::access;
 use crate::backend::Backend;
 use crate::call::Call;
@@ -67,6 +69,13 @@ impl Default for Renewals {
     }
 }
 
+/// What the renewals on one stream share.
+#[derive(Default)]
+struct OfStream {
+    batches: Arc<Batches>,
+    kept: KeptLeases,
+}
+
 /// What the store has decided about one renewal.
 enum Outcome {
     /// With a TTL of 0 if the lease has ended.
@@ -98,7 +107,7 @@ async fn renew_all<B: Backend>(
     writer: &mut ResponseWriter,
 ) -> Result<(), Status> {
     let own_places = &Arc::new(Semaphore::new(RENEWALS_PER_STREAM));
-    let batches = &Arc::new(Batches::default());
+    let of_stream = &Arc::new(OfStream::default());
     let started = stream::try_unfold(requests, |mut requests| async move {
         let Some(request) = requests.next(RENEWAL_BYTES).await? else {
             return Ok::<_, Status>(None);
@@ -108,7 +117,7 @@ async fn renew_all<B: Backend>(
             own = own_places.clone().acquire_owned() => own,
             spare = renewals.spare_places.clone().acquire_owned() => spare,
         };
-        let task = start(call.clone(), renewals.clone(), batches.clone(), request).await;
+        let task = start(call.clone(), renewals.clone(), of_stream.clone(), request).await;
         let outcome = task.unwrap_or_else(|_| Err(Error::Stopped.into()));
         let began = Instant::now();
         let outcome = outcome.map(move |it| Ok::<_, Status>((it, began, place)));
@@ -165,14 +174,14 @@ async fn keep_place<F: Future + Unpin>(
 async fn start<B: Backend>(
     call: Arc<Call<B>>,
     renewals: Arc<Renewals>,
-    batches: Arc<Batches>,
+    of_stream: Arc<OfStream>,
     request: LeaseKeepAliveRequest,
 ) -> AbortOnDropHandle<Result<Outcome, Status>> {
     let (note_seat, has_seat) = tokio::sync::oneshot::channel();
     let task = AbortOnDropHandle::new(tokio::spawn(Box::pin(async move {
         let _seat = renewals.seats.wait_for(call.flow, 1).await;
         _ = note_seat.send(());
-        resend::until_answered(&call, &renewals, &batches, request).await
+        resend::until_answered(&call, &renewals, &of_stream, request).await
     })));
     _ = has_seat.await;
     task

@@ -4,7 +4,8 @@
 //! that are under way together share that list.
 //!
 //! While etcd applies a long write, it takes renewals but lists no keys. A lease that ends loses data, so
-//! a renewal whose list is late goes ahead if the caller has granted that lease. Any other waits for the list.
+//! a renewal whose list is late goes ahead if the caller has granted that lease, or has [kept](super::kept) it
+//! alive until now. Any other waits for the list.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -92,14 +93,18 @@ impl Drop for SharedVerdict<'_> {
     }
 }
 
-pub async fn may_renew<B: Backend>(attempt: &Attempt<'_, B>, id: i64) -> Result<bool, Status> {
+pub async fn may_renew<B: Backend>(
+    attempt: &Attempt<'_, B>,
+    id: i64,
+    is_kept: bool,
+) -> Result<bool, Status> {
     let call = attempt.call;
     if !call.renewal_needs_keys() || attempt.leads_to_cache() {
         return Ok(true);
     }
     let request = LeaseTimeToLiveRequest { id, keys: true };
     let listing = attempt.ask(TIME_TO_LIVE, request);
-    let lease: LeaseTimeToLiveResponse = if is_granter(call.route.writer, id) {
+    let lease: LeaseTimeToLiveResponse = if is_kept || is_granter(call.route.writer, id) {
         let Ok(listed) = timeout(LIST_PATIENCE, listing).await else {
             return Ok(true);
         };

@@ -230,6 +230,51 @@ async fn only_its_granter_renews_a_lease_while_etcd_lists_no_keys() {
 }
 
 #[tokio::test]
+async fn a_stream_keeps_the_leases_that_it_was_allowed_while_etcd_lists_no_keys() {
+    let mut cluster = Cluster::builder().tls().caches(0).start().await;
+    let (stall, is_stalled) = tokio::sync::watch::channel(false);
+    start_cache_behind(&mut cluster, &[], move |request| {
+        match request.uri().path() {
+            path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+            path if path.ends_with("/LeaseTimeToLive") && *is_stalled.borrow() => {
+                Break(Box::pin(std::future::pending()))
+            }
+            _ => Continue(request),
+        }
+    })
+    .await;
+    cluster.ready().await;
+    let store = cluster.stores[0].etcd();
+    let (own, foreign) = (store.grant(600).await, store.grant(600).await);
+    let secret = put("/registry/secrets/default/a", foreign);
+    store.kv().put(secret).await.unwrap();
+
+    let writer = client(&cluster, &cluster.caches[0], "writer", &[Role::Writer]);
+    let (sender, requests) = futures::channel::mpsc::unbounded();
+    let renew = |id| sender.unbounded_send(LeaseKeepAliveRequest { id }).unwrap();
+    renew(own);
+    let mut answers = writer
+        .lease()
+        .lease_keep_alive(requests)
+        .await
+        .unwrap()
+        .into_inner();
+    let mut next = async || {
+        let answer = patiently("an answer", answers.message()).await;
+        answer.unwrap().map(|it| (it.id, it.ttl))
+    };
+    assert_eq!(next().await, Some((own, 600)));
+    renew(foreign);
+    assert_eq!(next().await, Some((foreign, 0)));
+    stall.send_replace(true);
+    for _ in 0..2 {
+        renew(foreign);
+        renew(own);
+        assert_eq!(next().await, Some((own, 600)));
+    }
+}
+
+#[tokio::test]
 async fn only_the_cache_next_to_etcd_judges_a_renewal() {
     let cluster = chain().await;
     let writer = client(&cluster, &cluster.caches[2], "writer", &[Role::Writer]);
