@@ -203,6 +203,11 @@ b2cd8188's four first syncs took 49 to 98 s with the controllers. We repeated ne
 
 The upgrade of kube-apiserver did not run at this size. `compat/bench` can now play it between machines, but the sets' time went to the runs above.
 
+## The release
+
+The last questions for these machines: **whose watches stall etcd after a machine dies? Do the two stalls of minutes come back? What does an upgrade of kube-apiserver cost, and what are 0.8.0's figures beside 0.7.0's?**
+One machine showed the first stall with no caches, but was too busy to compare settings. The others have only appeared with 20,000 nodes.
+
 ## What stands in the way
 
 | Obstacle | The measurement |

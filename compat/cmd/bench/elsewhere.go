@@ -18,7 +18,18 @@ import (
 )
 
 // layoutScenarios are those in which somebody else can make the faults.
-var layoutScenarios = []string{"resume-haproxy", "resume-prompt", "resume-refused", "dead-haproxy", "relabel-haproxy", "upgrade-haproxy"}
+var layoutScenarios = []string{"resume-haproxy", "resume-prompt", "resume-refused", powerCutScenario, "dead-haproxy", "relabel-haproxy", "upgrade-haproxy"}
+
+// powerCutScenario is "resume-haproxy" with writes that outlast a fault of etcd's leader.
+const powerCutScenario = "power-cut-haproxy"
+
+// restartBesidePowerCut names the member that may fail, at any time from the first sync on.
+func (s *storm) restartBesidePowerCut() {
+	defer s.writeAtSurvivors()()
+	s.leadFromDoomed()
+	log.Printf("%s leads. Cut its power when you like, and start it again", s.plane.Store.Stores[s.doomed()].Name)
+	s.restart(powerCutScenario)
+}
 
 // layOut writes the keys and the scripts of servers that run on other machines.
 func layOut(args []string) {

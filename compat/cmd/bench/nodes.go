@@ -66,6 +66,8 @@ func (s *storm) play(scenario string) {
 		s.stayCalm(scenario)
 	case slices.Contains(joinScenarios, scenario):
 		s.join(scenario)
+	case scenario == powerCutScenario:
+		s.restartBesidePowerCut()
 	case scenario != restoreScenario:
 		s.restart(scenario)
 	case !s.isKubeAPIServer && s.etcds != nil:

@@ -48,7 +48,7 @@ func parseNodesFlags(args []string, figures *table) *nodesFlags {
 	choice(flags, &f.writer, "pod-writes", "whether pods are written straight to the store, or by their kubelets through the cluster's URL", "store", "kubelets")
 	routes := subset(flags, "routes", "tidemark,direct", "tidemark", "direct")
 	scenarios := subset(flags, "scenarios", "resume-haproxy,resume-prompt",
-		slices.Concat(restartScenarios, []string{restoreScenario}, machineScenarios, upgradeScenarios, calmScenarios, joinScenarios)...)
+		slices.Concat(restartScenarios, []string{restoreScenario, powerCutScenario}, machineScenarios, upgradeScenarios, calmScenarios, joinScenarios)...)
 	flags.StringVar(&f.cacheFlags, "cache-flags", "", "further flags for the caches, separated by spaces")
 	flags.StringVar(&f.apiServerFlags, "apiserver-flags", "", "further flags for the kube-apiservers, separated by spaces")
 	figures.defineFile(flags)
@@ -79,6 +79,8 @@ func (f *nodesFlags) objection() string {
 	switch {
 	case f.layout != "" && (!suitsLayout || f.hasSlowCache || f.restarted == "all"):
 		return "-layout takes only -routes tidemark and " + strings.Join(layoutScenarios, ", ") + ". Faults and slow caches are yours to make"
+	case f.layout == "" && f.playsAny([]string{powerCutScenario}):
+		return powerCutScenario + " needs -layout"
 	case f.MountsPerNode < fleet.MountsPerPod || f.nodesPerAddress < 1 || f.etcdMBPerSecond < 0:
 		return "-mounts must be at least its default, -nodes-per-address positive, and -etcd-cap not negative"
 	case f.nodesPerAddress > 1 && !f.playsOnly(func(name string) bool { return strings.HasSuffix(name, "-haproxy") }):
