@@ -61,6 +61,18 @@ func (w *Worker) Check(_ None, verdicts *Verdicts) error {
 	return nil
 }
 
+// Stragglers tells the stories of a few informers that are not fresh.
+func (w *Worker) Stragglers(question Question, stories *[]string) error {
+	for member, readers := range w.readers {
+		for position, reader := range readers {
+			if _, isFresh := question.untilFresh(reader); !isFresh && len(*stories) < 2 {
+				*stories = append(*stories, fmt.Sprintf("%s (%s): %v", w.story(member, position), w.resources[member][position], reader.Check()))
+			}
+		}
+	}
+	return nil
+}
+
 // story names one of a member's informers, and tells what it did.
 func (w *Worker) story(member, position int) string {
 	story := w.readers[member][position].Story(w.asked, w.haproxy.serverOf)

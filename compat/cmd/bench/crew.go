@@ -21,6 +21,9 @@ import (
 // giveUpAfter is when a reader that is not fresh counts as never fresh.
 const giveUpAfter = 3 * time.Minute
 
+// reportsPerStories is how many reports of a long wait go by, until one also names informers that are not fresh.
+const reportsPerStories = 4
+
 // collection is the truth about one resource.
 type collection struct {
 	ledger *fleet.Ledger
@@ -97,7 +100,7 @@ func (c *crew) shareLedgers() time.Time {
 
 // await returns each class's sorted answers in seconds, which are infinite for members that gave up.
 func (c *crew) await(question Question) (byClass map[string][]float64) {
-	began, isLogged := time.Now(), map[string]bool{}
+	began, isLogged, reports := time.Now(), map[string]bool{}, 0
 	for waiting, reported := true, began; waiting && time.Since(began) < giveUpAfter; {
 		time.Sleep(time.Second)
 		question.Now, byClass, waiting = c.shareLedgers(), map[string][]float64{}, false
@@ -110,6 +113,12 @@ func (c *crew) await(question Question) (byClass map[string][]float64) {
 		if waiting && time.Since(reported) > 10*time.Second {
 			reported = time.Now()
 			log.Print("not fresh yet: ", countInfinite(byClass))
+			if reports++; reports%reportsPerStories == 0 {
+				stories := slices.Concat(ask[[]string](c, "Stragglers", question)...)
+				for _, story := range stories[:min(len(stories), maxStories)] {
+					log.Print(story)
+				}
+			}
 			for class, seconds := range byClass {
 				if slices.Sort(seconds); !isLogged[class] && !math.IsInf(quantile(seconds, 1), 1) {
 					isLogged[class] = true
