@@ -66,7 +66,7 @@ func (w *Worker) Stragglers(question Question, stories *[]string) error {
 	for member, readers := range w.readers {
 		for position, reader := range readers {
 			if _, isFresh := question.untilFresh(reader); !isFresh && len(*stories) < 2 {
-				*stories = append(*stories, fmt.Sprintf("%s (%s): %v", w.story(member, position), w.resources[member][position], reader.Check()))
+				*stories = append(*stories, fmt.Sprintf("%s (%s)", w.story(member, position), w.resources[member][position]))
 			}
 		}
 	}
