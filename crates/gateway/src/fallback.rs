@@ -32,6 +32,8 @@ const WIDE: QueueLimits = QueueLimits {
 /// The longest wait for a turn.
 const TURN_PATIENCE: Duration = Duration::from_secs(3);
 const REVISION_PATIENCE: Duration = Duration::from_secs(1);
+/// kube-apiserver may take 3 s for its watch cache to catch up, before it begins to answer a watch.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
 /// A watch looks this often whether memory could serve it. At random, so that a fleet is not in step.
 const RETURN_INTERVAL_MS: std::ops::Range<u64> = 2000..10_000;
 
@@ -85,6 +87,26 @@ pub async fn wait_for_return<F: Future<Output = bool>>(is_cause_gone: impl Fn() 
         if is_cause_gone().await {
             return;
         }
+    }
+}
+
+/// Gives a watch up once it should go back to memory, if kube-apiserver has not begun to answer it.
+/// That server may pass every check, and would keep the client waiting for the watch's whole timeout.
+pub async fn unless_left_waiting<T, F: Future<Output = bool>>(
+    sending: impl Future<Output = Result<T, Refusal>>,
+    is_cause_gone: Option<impl Fn() -> F>,
+) -> Result<T, Refusal> {
+    let Some(is_cause_gone) = is_cause_gone else {
+        return sending.await;
+    };
+    let overdue = async {
+        sleep(ANSWER_PATIENCE).await;
+        wait_for_return(is_cause_gone).await;
+    };
+    tokio::select! {
+        biased;
+        sent = sending => sent,
+        () = overdue => Err(Refusal::RetryLater("kube-apiserver has not answered the watch".into())),
     }
 }
 

@@ -23,7 +23,7 @@ use crate::body::observed;
 use crate::caller::Credential;
 use crate::fallback::{
     URGENT_PATIENCE, as_consistent_read, has_reached, is_persons_list, is_streamed_list, is_urgent,
-    takes_cached_state, wait_for_return,
+    takes_cached_state, unless_left_waiting, wait_for_return,
 };
 use crate::form;
 use crate::forward::{Errand, Forwarded};
@@ -215,7 +215,10 @@ impl Gateway {
             fence,
             ..unchanged
         };
-        let (mut response, stream, source) = self.send(&errand, body).await?;
+        let may_return = visit.read.filter(|_| watch.is_some() && turn.is_some());
+        let can_return = || may_return.map(|read| self.can_return(caller, read));
+        let sending = unless_left_waiting(self.send(&errand, body), can_return());
+        let (mut response, stream, source) = sending.await?;
         if let Some(source) = source {
             Box::pin(self.forwarded_builds.admit(source)).await?;
         }
@@ -230,10 +233,7 @@ impl Gateway {
             .count_request(request, &response, Way::PassedOn.as_str(), why.label());
         if let Some(watch) = watch {
             let connection = peer.connection.clone();
-            let can_return = visit
-                .read
-                .filter(|_| turn.is_some())
-                .map(|read| self.can_return(caller, read));
+            let can_return = can_return();
             let is_memory_better = async move {
                 match (until, can_return) {
                     (Some(until), _) => until.child_token().cancelled_owned().await,

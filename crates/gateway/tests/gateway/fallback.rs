@@ -76,6 +76,21 @@ async fn a_watch_returns_to_memory_once_reviews_work_again() {
 }
 
 #[tokio::test]
+async fn a_watch_that_kube_apiserver_never_begins_to_answer_returns_to_memory_too() {
+    const WATCH: &str = "/api/v1/pods?watch=1&resourceVersion=7";
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    world.script.lock().reviews_fail = true;
+    world.script.lock().stalls = Some(|seen| seen.uri == WATCH);
+    let watches = start_reads(&gateway, &ann, [WATCH.into()].into_iter());
+    eventually("it is passed on", || !world.seen(WATCH).is_empty()).await;
+    world.script.lock().reviews_fail = false;
+    assert_eq!(source(&get(&gateway, &ann, PODS, &[]).await), "memory");
+    assert_eq!(within_a_minute(watches.join_all()).await, ["429"]);
+    assert_eq!(source(&get(&gateway, &ann, WATCH, &[]).await), "memory");
+}
+
+#[tokio::test]
 async fn a_resume_is_not_left_to_a_kube_apiserver_that_is_starting() {
     let world = World::new(1);
     let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
