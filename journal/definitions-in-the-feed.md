@@ -57,6 +57,7 @@ swaps its catalog in place if the record only adds collections, and it holds no 
 | --- | --- |
 | Batches that the feed has read ahead | The ingest decodes the new kind's records in them. If one is damaged, it starts over |
 | A slice stream | It takes the current catalog for each message |
+| A slice that was fetched for a kind just dropped | It [is undecoded](bugs/redeclared_kind_is_empty_at_edge.md), so it is fetched again |
 | A fetch of older events | It is made again. If it had finished, and has a key of the new kind, the window is extended no further |
 | What is known of trimmed events | It begins at the window's floor for the new kind. A built-in kind may be resumed from before its declaration, and would have looked quiet |
 

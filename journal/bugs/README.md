@@ -137,6 +137,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An informer kept the defaults of a kube-apiserver that ended at once, or shared its address](unnamed_build_answers_forwarded_list.md)
 - [The witness lacked a write that came with a second copy](witness_lacks_copied_write.md)
 - [A list of a wrong copy was resumed if its giver died before it had heard](dead_giver_list_is_resumed.md)
+- [An edge listed a kind as empty after it was dropped and declared again](redeclared_kind_is_empty_at_edge.md)
 - [A lagging member of etcd vouches for a rollback of the others](lagging_member_vouches_for_rollback.md)
 - [A gateway's outline made a standalone cache serve a damaged value](gateways_outline_hides_damage.md)
 - [A chained cache carried a wrong copy's watcher past the refused revisions](chained_cache_bookmarks_past_wrong_copy.md)

@@ -30,6 +30,9 @@ pub struct Delivered {
     /// Whether an event's new version may stand in for the one that it replaced, if both have the
     /// slice's owner.
     pub spares_previous: bool,
+    /// The slice, if no collection held its keys when it was asked for, so that they were not decoded.
+    /// A read that outlives its collection brings that about.
+    pub undeclared: Option<Arc<Slice>>,
 }
 
 /// A slice's events from some revision on, and its state if that was asked for. It catches up from
@@ -38,6 +41,8 @@ pub struct SliceHistory {
     history: Mutex<History<Index>>,
     /// See [`Delivered::spares_previous`].
     spares_previous: bool,
+    /// See [`Delivered::undeclared`].
+    undeclared: Option<Arc<Slice>>,
     /// See [`Delivered::resume_point`].
     pub resume_point: Option<Revision>,
     /// Its events up to here are as the source sent them. In later ones, an object that leaves is deleted.
@@ -98,6 +103,7 @@ impl SliceHistory {
             max_state_bytes: history.draft().head.bytes().saturating_add(max_growth),
             history: Mutex::new(history),
             spares_previous: delivered.spares_previous,
+            undeclared: delivered.undeclared,
             resume_point: delivered.resume_point,
             cut_at: at,
             packed_away,
@@ -112,7 +118,7 @@ impl SliceHistory {
     pub fn serves(&self, window: &View, want: Want) -> bool {
         let history = self.history.lock();
         let own = history.draft();
-        leads_on(window, own)
+        self.leads_on(window, own)
             && !self.is_outgrown(own)
             && (want.spares_previous || !self.spares_previous)
             && want.after.is_none_or(|after| own.floor <= after)
@@ -135,7 +141,7 @@ impl SliceHistory {
     fn caught_up(&self, window: &View, slice: &Slice, read: &Read) -> Option<View> {
         let mut history = self.history.lock();
         let (own, head) = (history.draft(), window.revision());
-        if !leads_on(window, own) || self.is_outgrown(own) {
+        if !self.leads_on(window, own) || self.is_outgrown(own) {
             return None;
         }
         let (after, has_state) = (own.revision(), own.has_state);
@@ -161,6 +167,15 @@ impl SliceHistory {
             self.weigh(history.draft());
         }
         (!self.is_outgrown(history.draft())).then(|| history.draft().clone())
+    }
+
+    /// Whether `window` holds every event that comes after `own`, and would decode its keys alike.
+    fn leads_on(&self, window: &View, own: &View) -> bool {
+        let catalog = &window.indexes.catalog;
+        window.floor <= own.revision()
+            && window.indexes.era == own.indexes.era
+            && (self.undeclared.as_ref())
+                .is_none_or(|it| catalog.collection_of(&it.keys.start).is_none())
     }
 
     fn is_outgrown(&self, own: &View) -> bool {
@@ -228,9 +243,4 @@ impl Lease {
         view.indexes.lease = Some(self);
         Some(Arc::new(view))
     }
-}
-
-/// Whether `window` holds every event that comes after `slice`.
-fn leads_on(window: &View, slice: &View) -> bool {
-    window.floor <= slice.revision() && window.indexes.era == slice.indexes.era
 }

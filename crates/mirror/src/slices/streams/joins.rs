@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use tidemark_history::Revision;
+use tidemark_kube::Catalog;
 use tidemark_slices::{Join, Piece, Request, Slice, SliceId, State};
 
 use crate::change::Change;
@@ -29,6 +30,8 @@ struct Pending {
     delivered: Option<Delivered>,
     /// Of what has been delivered, counted unpacked.
     bytes: usize,
+    /// Whether a collection held its keys when it was asked for.
+    is_declared: bool,
 }
 
 /// An ask whose answer is complete.
@@ -44,8 +47,8 @@ impl Joins {
         self.0.len()
     }
 
-    /// Adds the joins for `ask` to `request`.
-    pub fn begin(&mut self, ask: Ask, max_bytes: usize, request: &mut Request) {
+    /// Adds the joins for `ask` to `request`. Their answers are decoded under `catalog` or a later one.
+    pub fn begin(&mut self, ask: Ask, catalog: &Catalog, max_bytes: usize, request: &mut Request) {
         let latest = request.reach - i64::from(ask.with_latest);
         let after = ask.want.after.unwrap_or(latest).min(latest).max(ask.oldest);
         let join = |id, state, after| Join {
@@ -70,6 +73,7 @@ impl Joins {
             since: None,
             delivered: None,
             bytes: 0,
+            is_declared: catalog.collection_of(&ask.slice.keys.start).is_some(),
             ask,
         };
         self.0.insert(pending.ask.id, pending);
@@ -102,6 +106,7 @@ impl Joins {
                 resume_point: is_resume_point.then_some(quiet_from),
                 past: Vec::new(),
                 spares_previous: pending.ask.want.spares_previous,
+                undeclared: (!pending.is_declared).then(|| pending.ask.slice.clone()),
             });
         }
         Ok(())
@@ -222,7 +227,8 @@ fn slices_that_outgrow_the_limit_together_are_given_up_largest_first() {
             since: None,
             with_latest: false,
         };
-        joins.begin(ask, usize::MAX, &mut Request::default());
+        let catalog = Catalog::new("/registry/", "").unwrap();
+        joins.begin(ask, &catalog, usize::MAX, &mut Request::default());
         for id in [id, id + 1] {
             joins.cut(id, Revision(1), Revision(0), false).unwrap();
         }

@@ -309,9 +309,10 @@ impl SliceStream {
             if self.asks() == 0 {
                 self.overdue = Overdue::default();
             }
+            let catalog = self.upstream.catalog();
             for ask in asks {
                 let max_bytes = max_bytes(&ask.slice, self.upstream.settings.slice_limit(0));
-                self.joins.begin(ask, max_bytes, &mut request);
+                self.joins.begin(ask, &catalog, max_bytes, &mut request);
             }
             self.send(request);
         }

@@ -67,6 +67,7 @@ impl Rig {
     fn answer(&mut self) -> Ask {
         let ask = self.ask().expect("somebody waits");
         let delivered = Delivered {
+            undeclared: None,
             at: Revision(HEAD),
             state: ask.with_state.then(Vec::new),
             floor: ask.want.after.unwrap_or(Revision(HEAD - 1)),

@@ -204,6 +204,44 @@ async fn a_kind_that_has_no_objects_yet_ends_no_watch_and_loses_none_of_its_firs
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_edge_lists_a_kind_that_was_dropped_under_its_readers_and_is_declared_again() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    store.put_pod("a", "n1").await;
+    apply(&cluster, "").await;
+    let hosts = Vec::from_iter((0..16).map(|number| format!("n{number}")));
+    for host in &hosts {
+        let key = format!("/registry/example.com/tasks/a/{host}");
+        store.put(&key, &format!(r#"{{"host":"{host}"}}"#)).await;
+    }
+    let upstream = cluster.stores[0].url.clone();
+    cluster.add_cache(&upstream, &[]).start();
+    cluster.add_edge(0, &[]).start();
+    cluster.ready().await;
+    let edge = cluster.caches[1].http();
+    let tasks_on = |host| format!("{TASKS}?fieldSelector=host={host}");
+    let drop = [
+        "collections",
+        "apply",
+        "/dev/null",
+        "--drop",
+        "tasks.example.com",
+    ];
+
+    for _ in 0..3 {
+        let read_until_gone = async |host| while edge.get(&tasks_on(host)).await.status != 404 {};
+        let readers = futures::future::join_all(hosts.iter().map(read_until_gone));
+        tokio::join!(readers, cluster.cli(&drop)).1.success();
+        apply(&cluster, "").await;
+        let is_served = async || edge.get(&tasks_on(&hosts[0])).await.status == 200;
+        until("the kind's return", is_served).await;
+        for host in &hosts {
+            assert_eq!(edge.names(&tasks_on(host)).await, [host.as_str()]);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cache_that_was_paused_hands_out_no_later_revision_under_its_old_definition() {
     let cluster = start_with_edge().await;
     let on_n1 = format!("{TASKS}?{ON_N1}");
