@@ -2,9 +2,8 @@
 //!
 //! The simulated etcd has no metrics, like that of k3s. A cache has sat through an election if its connection to
 //! the member that it reads is older than an earlier reading. If it has not, and the note lacks the new term (or there
-//! is none, and the term is new to the cache), it
-//! doubts the revisions up to the one that it finds. It also takes over the doubts that others have noted.
-//! A cache that has sat through every election has no excuse.
+//! is none, and the term is new to the cache), it doubts the revisions up to the one that it finds. It also takes
+//! over the doubts that others have noted. A cache that has sat through every election has no excuse.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -54,7 +53,7 @@ struct Seen {
     first_status: Option<u64>,
     /// The term in the note, while a reading is under way.
     noted_term: Option<u64>,
-    /// Whether a read has found no note since the last status, so that the next is part of a reading too.
+    /// Whether a read of the note has found none since the last status, so that the next is part of a reading too.
     has_found_nothing: bool,
     /// The number of the status in a reading that leaves nothing in doubt, until its probe is answered.
     unfinished_reading: Option<u64>,
@@ -112,8 +111,8 @@ impl Link {
         }
     }
 
-    pub fn saw_range(&self, answer: &RangeResponse) {
-        self.seen.lock().has_found_nothing |= answer.kvs.is_empty();
+    pub fn saw_range(&self, is_of_note: bool, answer: &RangeResponse) {
+        self.seen.lock().has_found_nothing |= is_of_note && answer.kvs.is_empty();
         let finished = self.seen.lock().unfinished_reading.take();
         if let Some(status) = finished {
             let mut state = self.elections.0.lock();

@@ -3,6 +3,8 @@
 
 use std::future::ready;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use axum::Router;
 use axum::body::Body;
@@ -11,6 +13,7 @@ use http::header::CONTENT_TYPE;
 use http::{HeaderMap, Request, Response};
 use http_body_util::{BodyExt, Full};
 use prost::{Message, encoding};
+use tidemark_mirror::restores::NOTE_KEY;
 use tidemark_proto::etcdserverpb::{
     AuthStatusResponse, Member, MemberListResponse, ResponseHeader, StatusResponse,
 };
@@ -88,10 +91,27 @@ impl EtcdLog {
                 headers.remove(name);
             }
             let link: Link = (request.extensions_mut().remove()).expect("the server adds it");
+            let names_note = Arc::new(AtomicBool::new(false));
+            let request = request.map(|body| notice_note(body, names_note.clone()));
             let response = routes.oneshot(request).await?;
-            Ok(response.map(|body| edit_messages(body, move |it| front.edit(&link, &path, it))))
+            let edit = move |message: &[u8]| {
+                if path == "/etcdserverpb.KV/Range" {
+                    link.saw_range(names_note.load(Relaxed), &decode(message));
+                }
+                front.edit(&link, &path, message)
+            };
+            Ok(response.map(|body| edit_messages(body, edit)))
         })
     }
+}
+
+/// Sets `is_named` once `request` has brought the note's key. A probe finds no key either, but begins no reading.
+fn notice_note(request: Body, is_named: Arc<AtomicBool>) -> Body {
+    Body::new(request.map_frame(move |frame| {
+        let has_key = |data: &Bytes| data.windows(NOTE_KEY.len()).any(|it| it == NOTE_KEY);
+        is_named.fetch_or(frame.data_ref().is_some_and(has_key), Relaxed);
+        frame
+    }))
 }
 
 impl Front {
@@ -113,9 +133,6 @@ impl Front {
     }
 
     fn edit(&self, link: &Link, path: &str, message: &[u8]) -> Vec<u8> {
-        if path == "/etcdserverpb.KV/Range" {
-            link.saw_range(&decode(message));
-        }
         match path {
             "/etcdserverpb.Maintenance/Status" => {
                 self.status(link, decode(message)).encode_to_vec()
