@@ -185,6 +185,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [review-of-the-gateway](review-of-the-gateway.md), [of slices](review-of-slices.md) | The same for 0.3.0 |
 | [review-of-outages](review-of-outages.md) | New cases of each outage, and a reading of our own HTTP/2 server and its scheduler |
 | [review-of-right-answers](review-of-right-answers.md) | New cases of each wrong answer that 0.4.0 mends, and what they found |
+| [review-of-changed-tests](review-of-changed-tests.md) | Whether the tests that changed for 0.8.0 are as strict, and four that were missing |
 | [stock-clients](stock-clients.md) | Measuring real informers, and what tests with real servers found |
 | [ordinary-days](ordinary-days.md) | Measuring upgrades, lost machines and long outages, and the baselines of 0.7.0 and of kube-apiserver alone |
 | [lost-machines](lost-machines.md) | A second watch at another kube-apiserver carries a kind past a dead, frozen or slow one |
