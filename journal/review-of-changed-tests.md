@@ -38,5 +38,5 @@ The first form of the start-over's test failed once in 20 runs. It demanded a wr
 ## Left as it is
 
 - `scripts/haproxy-config` repeats `tidemark balancer config`. Benchmarks need it for an inherited socket, for several balancers on one address, and for 0.7.0, which lacks the command. A test now holds the two to the same rules.
-- A search for repeated code found up to 80 lines shared between the bugs' scripts, and no run over 16 lines within any of eight crates of the servers.
+- A search for repeated code found up to 80 lines shared between the bugs' scripts, and no identical run over 16 lines within any of eight crates of the servers.
 - We rewrote a settings file, limits, collections, a CRD, a kubeconfig, a certificate and a key in 167 ways, as editors and people do. None was misread. Each refusal named its cause. A kind may end in a period, which Kubernetes forbids.
