@@ -497,7 +497,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [Restarting a wrong cache makes a cache behind it report a rollback](cured_cache_raises_rollback_alarm.md) (**open**)
 - [A member that had dropped its first identity ignored `member disk-lost`](emptied_member_ignores_disk_lost.md)
-- [An old witness raises an alarm that the operator has settled](stale_witness_raises_settled_alarm.md) (**open**)
+- [An old witness raised an alarm that the operator had settled](stale_witness_raises_settled_alarm.md)
 - [A reload by `haproxy -sf` aborts the old balancer](reload_crashes_balancer.md) (**open**)
 - [After an upgrade, a tenant whose retired prefix had been deleted was refused](moved_tenant_is_refused_after_upgrade.md)
 - [With only the API, watchers got neither a change nor 410](cut_off_watch_strands_kind.md)

@@ -1,6 +1,6 @@
-# An old witness raises an alarm that the operator has settled
+# An old witness raised an alarm that the operator had settled
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester, before the release of [the witness](../witness.md).
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** The second file of an overlapping restart is never removed, and is judged at every start. Deleting the note also forgets the acceptance that had settled it.
 
-**Ways, not tried.** Empty the other files once they have been judged, or keep the acceptances while the note is absent.
+**Fix.** A cache keeps the acceptances while the note is absent, and writes them into the next one. That takes a cache which runs through the deletion.
 
-**Test.** `bugs/scripts/stale_witness_raises_settled_alarm.py`, which is expected to fail.
+**Rejected.** Emptying the other files once they have been judged. One may belong to a stopped cache in another network namespace.
+
+**Test.** `an_acceptance_outlasts_the_deletion_of_the_note`, and `bugs/scripts/stale_witness_raises_settled_alarm.py`.

@@ -341,7 +341,8 @@ impl Judge {
         self.saw_wrong_copy(reading.recalled.map_or(0, |it| it.wrong_copy));
         self.saw(reading.mark.revision);
         self.saw(reading.note.map_or(0, |it| it.highest));
-        self.acceptances = reading.note.map_or(0, |it| it.acceptances);
+        // A client may delete the note. The next one has to settle old witnesses all the same.
+        self.acceptances = reading.note.map_or(self.acceptances, |it| it.acceptances);
         self.broken_note = broken;
         // At the same revision a restore does not show yet, and a new mark would hide it for good.
         if is_restored || (self.mark).is_none_or(|it| reading.revision > it.revision) {

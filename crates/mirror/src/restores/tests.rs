@@ -182,6 +182,19 @@ fn a_cache_that_slept_through_a_restore_and_its_acceptance_raises_no_new_alarm()
 }
 
 #[test]
+fn an_acceptance_outlasts_the_deletion_of_the_note() {
+    let (mut etcd, mut cache) = (Etcd::new(), Judge::default());
+    etcd.judged_by(&mut cache);
+    let old_witness = cache.memory().unwrap();
+    etcd.accept();
+    etcd.judged_by(&mut cache);
+    etcd.note = None;
+    etcd.write(1);
+    assert_eq!(etcd.judged_by(&mut cache), Trusted);
+    assert!(old_witness.is_settled_by(&etcd.reading()));
+}
+
+#[test]
 fn an_acceptance_in_the_backup_does_not_cover_its_restore() {
     let mut etcd = Etcd::new();
     etcd.accept();
