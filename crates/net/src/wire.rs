@@ -38,14 +38,8 @@ pub(crate) fn is_delivering(_: RawFd) -> bool {
 #[cfg(target_os = "linux")]
 pub(crate) fn has_backlog(socket: RawFd) -> bool {
     const FEW_BYTES: u64 = 4 << 10;
-    info_and_queued_bytes(socket).is_some_and(|(info, queued)| {
-        let is_flowing = std::env::var_os("TM_CLEAN").is_some()
-            && info.tcpi_total_retrans == 0
-            && info.tcpi_rtt < 500_000
-            && info.tcpi_last_ack_recv < 1_000_000
-            && info.tcpi_rwnd_limited == 0;
-        !is_flowing && (info.tcpi_notsent_bytes > 0 || queued > FEW_BYTES)
-    })
+    info_and_queued_bytes(socket)
+        .is_some_and(|(info, queued)| info.tcpi_notsent_bytes > 0 || queued > FEW_BYTES)
 }
 
 #[cfg(not(target_os = "linux"))]

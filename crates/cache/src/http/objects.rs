@@ -76,14 +76,7 @@ async fn wait_for_seat(
         && matches!(call.read.verb, tidemark_kube::Verb::Watch { .. })
         && transfer.meter.flow.priority != tidemark_net::Priority::LOW;
     let joining = is_joining.then(|| scheduler.joining(&transfer.connection));
-    let admitted = async {
-        let admitted = admitted.await;
-        if is_joining && admitted.is_ok() && std::env::var_os("TM_GATE").is_some() {
-            (scheduler.room_for_copy(&transfer.connection, &transfer.meter.flow, arrived)).await;
-        }
-        Ok::<_, Infallible>(admitted)
-    };
-    let admitted = call.hold(admitted).await;
+    let admitted = call.hold(admitted.map(Ok::<_, Infallible>)).await;
     drop(joining);
     transfer.meter.waited(arrived.elapsed());
     let permit = admitted?.map_err(|RetryAfter(pause)| {

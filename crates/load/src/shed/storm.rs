@@ -52,13 +52,9 @@ impl Storm {
         };
         let has_waiting = load.waiting_watches + storm_of(load.waiting_dials) > 0;
         course.has_made_queue |= has_waiting || load.pressure.is_late();
-        // What waits at a peer may be passed on to this cache, and is still the same crowd's work.
-        let has_work = load.pressure.is_late()
-            || (std::env::var_os("TM_STORM").is_some()
-                && peers.iter().any(|it| it.waiting_watches > 0));
         if is_filling || (has_waiting && is_raging) {
             (course.arrived, course.showed) = (now, now);
-        } else if has_work && is_raging && now - course.arrived < LONGEST_BACKLOG {
+        } else if load.pressure.is_late() && is_raging && now - course.arrived < LONGEST_BACKLOG {
             course.showed = now;
         }
         let working = peers.iter().filter(|it| it.has_queue()).count();

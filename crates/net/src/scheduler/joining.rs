@@ -2,24 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
 
-use super::{Class, Scheduler};
-use crate::{Connection, FlowId};
+use super::Scheduler;
+use crate::Connection;
 
 /// Crowds write less often from when so many wait until none does. The small writes of those who have
 /// their copies would otherwise take half of a small machine from those who wait (journal/ultra.md).
 const LONG_QUEUE: usize = 256;
-/// No further copy begins while the link needs longer than this to give those under way one turn each. A
-/// copy takes about 20 turns, so they end in about the time that a client needs to move to another server.
-const LONGEST_ROUND: Duration = Duration::from_millis(200);
-/// At any rate, about 32 may be under way, since the link's rate is judged by many connections.
-const SMALLEST_ROUND_BYTES: f64 = 3.6e6;
-/// Only watches that have a seat look again, so they are about a thousand at most.
-const RECHECK: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct JoiningQueue {
@@ -39,22 +30,6 @@ impl Scheduler {
         waiting.insert(place, connection.clone());
         (self.joining.is_long).fetch_or(waiting.len() >= LONG_QUEUE, Relaxed);
         Joining(&self.joining, place)
-    }
-
-    /// Waits until the link has room for a further copy, or the watch that `arrived` has waited long enough.
-    /// More would only slow each other, and one that has begun cannot go to a server with an idle link.
-    /// Readers that have stalled ask for no turn, and so hold up nobody. See journal/slow-link-in-relist.md.
-    pub async fn room_for_copy(&self, connection: &Connection, flow: &FlowId, arrived: Instant) {
-        let is_full = |address| {
-            let state = self.state.lock();
-            let most = SMALLEST_ROUND_BYTES.max(state.link.rate() * LONGEST_ROUND.as_secs_f64());
-            state.link.paces(address) && state.turns.shared_bytes(flow) as f64 >= most
-        };
-        while connection.remote_address().is_some_and(is_full)
-            && arrived.elapsed() < Class::Shared.rules().patience
-        {
-            sleep(RECHECK).await;
-        }
     }
 
     /// How many watches are [joining](Self::joining).

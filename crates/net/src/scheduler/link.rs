@@ -140,9 +140,7 @@ impl Link {
     }
 
     pub fn paces(&self, address: IpAddr) -> bool {
-        static NO: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("TM_NOEXEMPT").is_some());
-        *NO || !self.exempt.contains_key(&address)
+        !self.exempt.contains_key(&address)
     }
 
     /// Says whether a sample has arrived within [`TOLERANCE`], whatever the present tolerance is. A
@@ -195,18 +193,6 @@ impl Link {
             return;
         }
         let step = std::mem::take(step);
-        if step.has_held_back || !self.exempt.is_empty() || late > 0 {
-            tracing::info!(
-                "PACER rate={:.0} floor={:.0} tol={:?} exempt={} late={late} of={} sent={:.0} ms={}",
-                self.rate / 1e6,
-                self.floor / 1e6,
-                self.tolerance(),
-                self.exempt.len(),
-                step.witnesses.len(),
-                step.sent_bytes / 1e3,
-                step.elapsed.as_millis()
-            );
-        }
         self.exempt.retain(|_, steps| {
             *steps -= 1;
             *steps > 0

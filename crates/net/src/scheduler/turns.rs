@@ -7,7 +7,6 @@
 //! Turns wait in a [`FairQueue`]. Each costs its nanoseconds of work, and one more for each byte,
 //! which is about what TLS and the kernel take.
 
-use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use tidemark_load::{FairQueue, FlowId, Limits, Priority, Request, Running};
@@ -50,8 +49,6 @@ pub struct Turns<C> {
     running: [usize; Class::ALL.len()],
     /// The deposits of those that wait and are paced.
     waiting_paced_bytes: usize,
-    /// The part of those that is for shared answers, by [`kind_of`] their flow. None is zero.
-    waiting_shared_bytes: HashMap<(u16, u64), usize>,
     /// Whoever is next on the link may go while this is positive, whatever it costs.
     balance: f64,
     /// What the link has been charged since [`Turns::earn`] was last called.
@@ -104,18 +101,12 @@ impl Turn {
     }
 }
 
-/// The flows that have seats in common.
-fn kind_of(flow: &FlowId) -> (u16, u64) {
-    (flow.priority.level, flow.kind)
-}
-
 impl<C> Default for Turns<C> {
     fn default() -> Self {
         Self {
             queue: FairQueue::new(Limits::NONE),
             running: Default::default(),
             waiting_paced_bytes: 0,
-            waiting_shared_bytes: HashMap::new(),
             balance: 0.0,
             spent: 0.0,
         }
@@ -125,7 +116,6 @@ impl<C> Default for Turns<C> {
 impl<C> Turns<C> {
     pub fn ask(&mut self, turn: Turn, connection: C, now: Instant) {
         self.waiting_paced_bytes += usize::from(turn.is_paced) * turn.deposit();
-        self.change_shared_bytes(turn, usize::wrapping_add);
         self.queue.arrive(turn.request(), (turn, connection), now);
     }
 
@@ -144,7 +134,6 @@ impl<C> Turns<C> {
         };
         let ((turn, connection), running) = self.queue.start_next(now, may_start)?;
         self.waiting_paced_bytes -= usize::from(turn.is_paced) * turn.deposit();
-        self.change_shared_bytes(turn, usize::wrapping_sub);
         self.running[turn.class as usize] += 1;
         self.charge_link(turn, turn.deposit() as f64);
         Some((turn, running, connection))
@@ -160,20 +149,6 @@ impl<C> Turns<C> {
         self.queue
             .finish(running, bytes as u64 + spent.work.as_nanos() as u64);
         self.charge_link(turn, bytes as f64 - turn.deposit() as f64);
-    }
-
-    fn change_shared_bytes(&mut self, turn: Turn, change: fn(usize, usize) -> usize) {
-        if turn.is_paced && turn.class == Class::Shared {
-            match change(self.shared_bytes(&turn.flow), turn.deposit()) {
-                0 => self.waiting_shared_bytes.remove(&kind_of(&turn.flow)),
-                bytes => self.waiting_shared_bytes.insert(kind_of(&turn.flow), bytes),
-            };
-        }
-    }
-
-    /// What the link has to carry until each waiting shared answer of `flow`'s kind has had one turn.
-    pub fn shared_bytes(&self, flow: &FlowId) -> usize {
-        *self.waiting_shared_bytes.get(&kind_of(flow)).unwrap_or(&0)
     }
 
     fn charge_link(&mut self, turn: Turn, bytes: f64) {
