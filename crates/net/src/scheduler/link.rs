@@ -18,6 +18,11 @@ const NEAR_FLOOR: f64 = 1.25;
 const FOREIGN_QUEUES: u32 = 2;
 const FLOOR_HALVING_PERIOD: Duration = Duration::from_secs(4);
 const CUTS_PER_FLOOR_HALVING: u32 = 20;
+/// A slow link has few samples, so its queue seems to go in each step that lacks them. It has stayed while less
+/// than this part of the samples is on time, over about this many steps that had any. The floor then halves sooner.
+const LEAST_TIMELY_PART: f64 = 0.15;
+const STEPS_IN_TIMELY_PART: f64 = 16.0;
+const QUICK_FLOOR_HALVING_PERIOD: Duration = Duration::from_millis(200);
 /// The rate is reconsidered this often.
 const STEP: Duration = Duration::from_millis(10);
 /// How much longer than its shortest round trip an acknowledgement may take.
@@ -59,6 +64,8 @@ pub struct Link {
     floor: f64,
     /// How many queues in a row have formed near the floor, and gone again.
     foreign_queues: u32,
+    /// The part of the latest samples that was on time.
+    timely_part: f64,
     tolerance: Duration,
     /// How many samples in a row were acknowledged within [`TOLERANCE`].
     prompt_samples: u32,
@@ -114,6 +121,7 @@ impl Default for Link {
             rate: FIRST_RATE,
             floor: LOWEST_RATE,
             foreign_queues: 0,
+            timely_part: 0.5,
             tolerance: TOLERANCE,
             prompt_samples: 0,
             peak: 0.0,
@@ -200,8 +208,7 @@ impl Link {
         let used = step.sent_bytes.max(0.0) / step.elapsed.as_secs_f64();
         let halvings = step.elapsed.div_duration_f64(STALL_HALVING_PERIOD);
         self.stall = self.stall.mul_f64((-halvings).exp2());
-        let halvings = step.elapsed.div_duration_f64(FLOOR_HALVING_PERIOD);
-        self.floor = LOWEST_RATE.max(self.floor * (-halvings).exp2());
+        self.lower_floor(&step, late);
         self.peak = (0.9 * self.peak).max(used);
         self.usual += 0.25 * (used - self.usual);
         if let Some(queueing) = &mut self.queueing {
@@ -242,8 +249,27 @@ impl Link {
         self.capacity = self.capacity.max(carried);
     }
 
+    fn has_standing_queue(&self) -> bool {
+        self.timely_part < LEAST_TIMELY_PART
+    }
+
+    fn lower_floor(&mut self, step: &Step, late: usize) {
+        if !step.witnesses.is_empty() {
+            let timely_part = 1.0 - late as f64 / step.witnesses.len() as f64;
+            self.timely_part += (timely_part - self.timely_part) / STEPS_IN_TIMELY_PART;
+        }
+        let halvings = step
+            .elapsed
+            .div_duration_f64(match self.has_standing_queue() {
+                true => QUICK_FLOOR_HALVING_PERIOD,
+                false => FLOOR_HALVING_PERIOD,
+            });
+        self.floor = LOWEST_RATE.max(self.floor * (-halvings).exp2());
+    }
+
     fn reconsider_floor(&mut self, ended: &Queueing, has_held_back: bool) {
-        let is_foreign = ended.began_near_floor && ended.cuts < CUTS_PER_FLOOR_HALVING;
+        let has_gone = ended.cuts < CUTS_PER_FLOOR_HALVING && !self.has_standing_queue();
+        let is_foreign = ended.began_near_floor && has_gone;
         self.foreign_queues = if is_foreign && has_held_back {
             self.foreign_queues + 1
         } else {

@@ -139,6 +139,20 @@ fn a_host_that_stands_still_at_random_from_its_start_does_not_stay_at_the_lowest
 }
 
 #[test]
+fn steps_without_a_sample_do_not_hide_a_queue_that_stays() {
+    let (mut link, mut sent) = (Link::default(), 0.0);
+    for now in 0..10_000 {
+        // Every write is late, but one step in five has none to judge.
+        if now % 50 < 40 {
+            link.hear(witness(now, true));
+        }
+        sent += link.rate() / 1000.0 * f64::from(now >= 2000);
+        link.pass(MILLISECOND, link.rate() / 1000.0, true);
+    }
+    assert!(sent / 8.0 < 12e6, "it sent {sent} bytes in 8 s");
+}
+
+#[test]
 fn a_full_link_gets_its_short_queue_back_after_a_fault() {
     let mut link = Link::default();
     saturate(&mut link, 650e6, 1000, |_| Duration::from_secs(1));
