@@ -134,7 +134,7 @@ func plantFleetCommand(arguments []string) error {
 	_ = flags.Parse(arguments) // It exits on an error.
 	return demandCatches(len(plant.FleetFaults), func(i int) (planted, error) {
 		fault := plant.FleetFaults[i]
-		s := faults.Scenario{Members: 1, Fleet: fleet.Size{Objects: 2000, PaddingBytes: 200, Agents: 80}, Edits: true, WritesPerSecond: 200, Length: 4 * time.Second, Tamper: fault.Tamper}
+		s := faults.Scenario{Members: 1, Fleet: fleet.Size{Objects: 2000, PaddingBytes: 200, Agents: 80}, Edits: true, WritesPerSecond: 200, Length: 4 * time.Second, Resumable: 20 * time.Second, Tamper: fault.Tamper}
 		verdict, err := runScenario(s, *binary, filepath.Join(*out, fmt.Sprint("planted-fleet-", i)), 1)
 		return planted{fault.Name, fault.Breaks, verdict}, err
 	})

@@ -28,6 +28,21 @@ type history struct {
 	mutex     sync.RWMutex
 	changes   map[group][]*change
 	revisions []sighting // The first is base + 1.
+	// arrivals rise. Each is the first that anybody heard of so high a revision, which a writer does before a witness that lags.
+	arrivals []arrival
+}
+
+type arrival struct {
+	at       time.Time
+	revision int64
+}
+
+func (h *history) noteArrival(revision int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if count := len(h.arrivals); count == 0 || h.arrivals[count-1].revision < revision {
+		h.arrivals = append(h.arrivals, arrival{time.Now(), revision})
+	}
 }
 
 // sighting is a revision as the first witness told it.
@@ -38,6 +53,7 @@ type sighting struct {
 
 // add takes a witness's account of a revision, which is at most head + 1. It tells whether that agrees with earlier accounts.
 func (h *history) add(revision int64, versions []version) bool {
+	h.noteArrival(revision)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if revision <= h.head.Load() {
@@ -115,13 +131,13 @@ func (h *history) splits(by selector, revision int64) bool {
 func (h *history) age(revision int64) time.Duration {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	if next := revision - h.base; next < int64(len(h.revisions)) {
-		return time.Since(h.revisions[next].at)
+	if next := sort.Search(len(h.arrivals), func(i int) bool { return h.arrivals[i].revision > revision }); next < len(h.arrivals) {
+		return time.Since(h.arrivals[next].at)
 	}
 	return 0
 }
 
-// revisionAt gives the revision that was the latest at some moment.
+// revisionAt gives the latest revision that the witnesses had at some moment.
 func (h *history) revisionAt(moment time.Time) int64 {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()

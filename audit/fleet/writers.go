@@ -117,6 +117,7 @@ func (f *Fleet) send(s *server, w write, request func(context.Context) (record.O
 		f.fail(check.Fresh, "%s acknowledged a write at revision %d, but %d was known before it was sent", s.url, w.revision, known)
 	}
 	load.Raise(&f.known, w.revision)
+	f.history.noteArrival(w.revision)
 	f.count(map[record.Outcome]string{record.Acknowledged: countAcknowledged, record.Unknown: countUnknown, record.Refused: "writes refused"}[w.outcome], 1)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -28,6 +28,7 @@ var FleetFaults = []FleetFault{
 		return bytes.Replace(line, []byte(`"padding":"`), []byte(`"padding":"x`), 1)
 	})},
 	{"a list lacks some pods", check.Snapshot, inLists(func(query url.Values) { query.Set("labelSelector", "color!=3") })},
+	{"a recent revision is too old", check.Resumes, inWatches(func([]byte) []byte { return []byte(`{"type":"ERROR","object":{"code":410}}` + "\n") })},
 	{"a consistent list is an old one", check.Fresh, repeatFirstLists},
 	{"an acknowledged write is lost", check.Durable, onlyPretendToPatch},
 }
