@@ -12,7 +12,7 @@ Those two entries have the attempts to live with such a balancer.
 ## The rule
 
 Each kube-apiserver makes a certificate at its start, for its own loopback client, and shows it to whoever names the server `apiserver-loopback-client`. Its subject is that
-name, an `@` and the time. The cache makes that handshake on a connection of its own, and sends nothing on it (`gateway/src/apiservers/tls_end.rs`).
+name, an `@` and the time. The cache makes that handshake on a connection of its own, and sends no request on it (`gateway/src/apiservers/tls_end.rs`).
 
 | The handshake | What follows |
 | --- | --- |
@@ -26,7 +26,7 @@ A balancer that passes TCP on but routes by server name fails the check too. `--
 ## Under the cluster's name
 
 A balancer can [end TLS for the cluster's name alone](bugs/balancer_ends_tls_only_for_clusters_name.md). kube-apiserver has one setting for client certificates, whatever the name. So each check
-makes a second handshake, as a real connection does, and compares the requests for a certificate: whether there is one, its authorities and its signature schemes. The schemes tell HAProxy from Go even if the authorities are the same. The cipher suite and the key exchange are [compared too](bugs/balancer_ends_tls_and_asks_for_nothing.md).
+makes a second handshake, as a real connection does, and compares the requests for a certificate: whether there is one, its authorities and its signature schemes. The schemes tell HAProxy from Go even if the authorities are the same. The cipher suite and the key exchange are [compared too](bugs/balancer_ends_tls_and_asks_for_nothing.md), and so are [the settings of HTTP/2](bugs/balancer_ends_tls_and_asks_alike.md).
 
 Lawful kube-apiservers differ during a rotation or an upgrade. So after a difference the check goes on, and passes as soon as one request has come under both names. It fails after 40 handshakes.
 A coin picks each further name, since strict turns would fall in step with a balancer that takes two servers in turn. A balancer that ignores names, with d different requests behind it,
@@ -42,4 +42,4 @@ is then refused at most once in 2^(38-d) checks, whatever its weights. The price
 | End the handshake as soon as the certificate has come | kube-apiserver would log an error each second |
 
 **What is left.** If a balancer is switched to end TLS with no interruption, the cache notices at its next check, about a second later. It does not notice one that
-[ends TLS only for the cluster's name and asks alike](bugs/balancer_ends_tls_and_asks_alike.md), or does so for only some of those connections. At an address where one connection in three ended at a balancer, a new cache served for 4 s before a check met that.
+[ends TLS only for the cluster's name and imitates kube-apiserver](bugs/balancer_imitates_apiserver.md), or does so for only some of those connections. At an address where one connection in three ended at a balancer, a new cache served for 4 s before a check met that.

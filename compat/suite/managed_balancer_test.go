@@ -1,7 +1,9 @@
 package suite
 
 import (
+	"bytes"
 	"crypto/tls"
+	"encoding/binary"
 	"io"
 	"net"
 	"net/http"
@@ -21,14 +23,24 @@ import (
 
 // startSwitch returns an address that passes each new connection on to the URL that `target` has at that time.
 func startSwitch(t *testing.T, target *atomic.Value) string {
+	return startRouter(t, func([]byte) string { return target.Load().(string) })
+}
+
+// startRouter is the same for the URL that `choose` makes of the connection's first record of TLS.
+func startRouter(t *testing.T, choose func(hello []byte) string) string {
 	listener := sure(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { listener.Close() })
 	relay := func(client net.Conn) {
 		defer client.Close()
-		if server, err := net.Dial("tcp", strings.TrimPrefix(target.Load().(string), "https://")); err == nil {
+		var hello bytes.Buffer
+		if _, err := io.CopyN(&hello, client, 5); err != nil {
+			return
+		}
+		_, _ = io.CopyN(&hello, client, int64(binary.BigEndian.Uint16(hello.Bytes()[3:])))
+		if server, err := net.Dial("tcp", strings.TrimPrefix(choose(hello.Bytes()), "https://")); err == nil {
 			go func() {
 				defer server.Close()
-				_, _ = io.Copy(server, client)
+				_, _ = io.Copy(server, io.MultiReader(&hello, client))
 			}()
 			_, _ = io.Copy(client, server)
 		}
@@ -81,4 +93,26 @@ func TestManagedClusterRefusesABalancerThatEndsTLS(t *testing.T) {
 		target.Store(endingTLS.URL)
 		requireRefusal()
 	})
+}
+
+// The second kube-apiserver stands for a balancer whose handshakes are just like the first one's.
+func TestManagedClusterRefusesOtherSettingsOfHTTP2UnderTheClustersName(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Newest.StartControlPlane(t, harness.OnEtcd.Start(t, 1), 2).Install()
+	first, second := cluster.APIServers[0], cluster.APIServers[1]
+	second.Crash()
+	second.Argv = append(second.Argv, "--http2-max-streams-per-connection=250")
+	second.Launch().Await()
+	router := startRouter(t, func(hello []byte) string {
+		if bytes.Contains(hello, []byte("apiserver-loopback-client")) {
+			return first.HTTP
+		}
+		return second.HTTP
+	})
+	cache, token := cluster.StartCaches(1)[0], cluster.Kubectl("create token -n tidemark tidemark")
+	cache.Crash()
+	cache.Argv[slices.Index(cache.Argv, "--kubeconfig")+1] = harness.TokenKubeconfig(t, router, cluster.File("ca.crt"), token)
+	cache.Launch()
+	t.Cleanup(cache.Crash)
+	cache.AwaitOutput("TLS does not end at kube-apiserver")
 }

@@ -490,7 +490,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With only the API and a balancer that ends TLS, a revoked user is shown newer objects](http_balancer_hides_revocation.md)
 - [With only the API, a cache goes on using a balancer that begins to end TLS, if that closes connections for other names](balancer_that_drops_other_names_stays_in_use.md)
 - [With only the API, a cache accepts a balancer that ends TLS only for the cluster's name](balancer_ends_tls_only_for_clusters_name.md)
-- [With only the API, a cache accepts a balancer that ends TLS for one name and asks for certificates as kube-apiserver does](balancer_ends_tls_and_asks_alike.md) (**open**)
+- [With only the API, a cache accepts a balancer that ends TLS for one name and imitates kube-apiserver](balancer_imitates_apiserver.md) (**open**)
+- [With only the API, a cache accepted a balancer that ends TLS for one name and asks for certificates as kube-apiserver does](balancer_ends_tls_and_asks_alike.md)
 - [With only the API, a cache accepted HAProxy ending TLS for one name, if nobody asked for a certificate](balancer_ends_tls_and_asks_for_nothing.md)
 
 ## Outage or memory

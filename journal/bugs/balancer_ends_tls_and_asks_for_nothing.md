@@ -9,6 +9,6 @@ Status: fixed.
 **Cause.** The check told the two ends apart only by their requests for a client's certificate, and neither made one.
 
 **Fix.** It also compares the cipher suite and the key exchange, which kube-apiserver picks without regard to the name. Go prefers AES-128 and ML-KEM, while OpenSSL 3.0 picks AES-256 and does not know ML-KEM.
-It [misses a balancer that chooses as kube-apiserver does](balancer_ends_tls_and_asks_alike.md).
+It [missed a balancer that chooses as kube-apiserver does](balancer_ends_tls_and_asks_alike.md).
 
 **Test.** `bugs/scripts/balancer_ends_tls_and_asks_for_nothing.py`.

@@ -4,7 +4,8 @@
 //! ends TLS can give each request to another. Every kube-apiserver makes a certificate for its own loopback
 //! client, and shows it to whoever asks for that server name. Such a balancer shows its own instead.
 //! One that ends TLS only for the cluster's name passes that handshake on. But kube-apiserver picks the same
-//! ciphers, and asks for a client's certificate in the same way, under every name. So the two names are also compared by that.
+//! ciphers, asks for a client's certificate in the same way, and has the same settings of HTTP/2 under every name.
+//! So the two names are also compared by that.
 
 use std::fmt;
 use std::sync::Arc;
@@ -19,12 +20,13 @@ use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
 use rustls::{
-    CertificateError, CipherSuite, ClientConnection, DigitallySignedStruct, Error, NamedGroup,
-    SignatureScheme,
+    CertificateError, CipherSuite, DigitallySignedStruct, Error, NamedGroup, SignatureScheme,
 };
-use tokio::io::AsyncWriteExt;
+use tidemark_net::Io;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
 use super::server::CONNECT_TIMEOUT;
 use super::{CHECK_INTERVAL, Lane, Server, Subjects};
@@ -37,6 +39,8 @@ const CLOSINGS_TO_REDIAL: usize = 20;
 /// The most in one check. See [`are_alike`].
 const HANDSHAKES_TO_DIFFER: usize = 40;
 const INTERVAL_WHILE_COUNTING: Duration = Duration::from_millis(100);
+/// How a client begins HTTP/2, with no settings of its own.
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
 const BY_NAME: &str =
     "If the balancer passes TCP on and only routes by server name, give --balancer-passes-tcp";
 
@@ -102,7 +106,7 @@ impl Server {
         }
         if let Finding::Elsewhere { .. } = *end.finding.lock() {
             bail!(
-                "TLS does not end at kube-apiserver: {} does not show its certificate for {LOOPBACK_NAME}, or picks other ciphers or asks for other client certificates under the cluster's name. With no --upstream, a balancer must pass TCP on. {BY_NAME}",
+                "TLS does not end at kube-apiserver: {} does not show its certificate for {LOOPBACK_NAME}, or has other ciphers or settings of HTTP/2 or asks for other client certificates under the cluster's name. With no --upstream, a balancer must pass TCP on. {BY_NAME}",
                 self.url
             );
         }
@@ -155,17 +159,17 @@ impl Server {
         outcome.map(drop)
     }
 
-    /// Makes a handshake on a connection of its own, and sends nothing on it.
+    /// Makes a handshake on a connection of its own, and sends no request on it.
     async fn greet(&self, name: Name) -> anyhow::Result<Greeting> {
         let credentials = self.credentials.load_full();
         let mut config = credentials.tls(Lane::Bare, b"http/1.1");
+        config.alpn_protocols.insert(0, b"h2".to_vec());
         config.resumption = Resumption::disabled();
         let recorder = Arc::new(RequestRecorder::default());
         config.client_auth_cert_resolver = recorder.clone();
         if name == Name::Cluster {
-            let mut stream = self.unchecked_handshake(&credentials, config).await?;
-            _ = stream.shutdown().await;
-            return Ok(recorder.greeting(stream.get_ref().1));
+            let stream = self.unchecked_handshake(&credentials, config).await?;
+            return recorder.greeting(stream).await;
         }
         let algorithms = config.crypto_provider().signature_verification_algorithms;
         let verifier = LoopbackSubject(algorithms.supported_schemes());
@@ -175,10 +179,7 @@ impl Server {
         let socket = self.security.connect_tcp(&self.url).await?;
         let connector = TlsConnector::from(Arc::new(config));
         match connector.connect(LOOPBACK_NAME.try_into()?, socket).await {
-            Ok(mut stream) => {
-                _ = stream.shutdown().await;
-                Ok(recorder.greeting(stream.get_ref().1))
-            }
+            Ok(stream) => recorder.greeting(stream).await,
             Err(why) => match why.get_ref().and_then(|it| it.downcast_ref()) {
                 Some(Error::InvalidCertificate(_) | Error::AlertReceived(_)) => {
                     Ok(Greeting::NotApiServer)
@@ -209,6 +210,8 @@ struct Choices {
     /// `None` before TLS 1.3, where the suite depends on the server's certificate.
     suite: Option<CipherSuite>,
     key_exchange: Option<NamedGroup>,
+    /// `None` if it does not speak HTTP/2.
+    settings: Option<Vec<u8>>,
 }
 
 /// The authorities and signature schemes that a server takes from a client.
@@ -243,14 +246,33 @@ where
 struct RequestRecorder(Mutex<Option<CertificateRequest>>);
 
 impl RequestRecorder {
-    fn greeting(&self, connection: &ClientConnection) -> Greeting {
+    async fn greeting(&self, mut stream: TlsStream<impl Io>) -> anyhow::Result<Greeting> {
+        let settings = match stream.get_ref().1.alpn_protocol() {
+            Some(b"h2") => Some(read_settings(&mut stream).await?),
+            _ => None,
+        };
+        _ = stream.shutdown().await;
+        let connection = stream.get_ref().1;
         let suite = connection.negotiated_cipher_suite();
-        Greeting::Chose(Choices {
+        Ok(Greeting::Chose(Choices {
+            settings,
             request: self.0.lock().take(),
             suite: suite.and_then(|it| it.tls13()).map(|it| it.common.suite),
             key_exchange: (connection.negotiated_key_exchange_group()).map(|it| it.name()),
-        })
+        }))
     }
+}
+
+/// The payload of a server's first frame of HTTP/2, which has its settings.
+async fn read_settings(stream: &mut TlsStream<impl Io>) -> std::io::Result<Vec<u8>> {
+    stream.write_all(PREFACE).await?;
+    stream.flush().await?;
+    let mut head = [0; 9];
+    stream.read_exact(&mut head).await?;
+    // A frame's length has three bytes, but nothing has allowed the server to use the first.
+    let mut settings = vec![0; u16::from_be_bytes([head[1], head[2]]).into()];
+    stream.read_exact(&mut settings).await?;
+    Ok(settings)
 }
 
 impl ResolvesClientCert for RequestRecorder {
