@@ -57,9 +57,11 @@ def attempt(rig, number):
         time.sleep(0.02)
     giver.send_signal(signal.SIGCONT)
     held, faults = listed(FULL), None
-    if not CONTROL:
-        rig.kill(giver, *[taker] * (CASE == "both"))
-    if held and "pod-rear" in held[0]:
+    if not held or "pod-rear" not in held[0]:
+        need(until(lambda: "pod-real" in (names(FULL) or []), 20), "the giver did not copy etcd")
+    else:
+        if not CONTROL:
+            rig.kill(giver, *[taker] * (CASE == "both"))
         time.sleep(6)
         store.put("/registry/pods/d/other", pod("other"))
         holds, truth = resumed(THIRD, held), names(THIRD)
