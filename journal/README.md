@@ -43,6 +43,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [spare-dials](spare-dials.md) | No handshake for a dial that nobody waits for, and the balancer's file that allows it (partly superseded by dials-under-overload) |
 | [silent-caches](silent-caches.md) | The balancer closes the connections of a dead or frozen cache, and of no busy one |
 | [pacing-dials](pacing-dials.md) | A cache tells its balancers how many dials to pass on, and takes slow replies for an overload |
+| [slow-link-in-relist](slow-link-in-relist.md) | One slow link sets a relist's tail and loses watches. The pacer's part is fixed, and three other changes failed |
 | [dials-under-overload](dials-under-overload.md) | A node's handshakes are made together, and other dials are closed by how far the cache is behind |
 | [handshakes](handshakes.md) | Whose handshake goes first, and what a connection and a start cost |
 | [tls-cost](tls-cost.md) | What TLS costs a storm |

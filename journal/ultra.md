@@ -85,7 +85,7 @@ The last is b2cd8188 on other machines, where one edge lost half of its cores. I
 | Times that a balancer cut a live edge | 82 | 1 | 38 | 0 | None |
 
 **The tenth was not well, so the whole did not run.** The relist's goal is 1.5 times the 15 s that its 46 GB take at 600 MB/s from each edge. They sent 450 to 860.
-All but one of b2cd8188's lost watches came in the relists: 409 broke, and 214 were moved by an edge that called its link full. We traced neither those nor that relist's tail.
+All but one of b2cd8188's lost watches came in the relists: 409 broke, and 214 were moved by an edge that called its link full. [One slow link](slow-link-in-relist.md) gives such losses and such a tail on one machine.
 
 - **Our own balancer lost the watches.** All 22 dials of each node crossed the links at once, with 700 MB of hellos. The clients' hosts resent 130,000 segments a second, and every edge sat at its limit of 19,600 connections.
   The one connection by which `haproxy.lua` probed an edge then went unanswered for 2 s, and it closed that edge's connections. 517 more were moves of over a second in the rolling restart.

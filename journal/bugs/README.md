@@ -1136,3 +1136,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With `--anonymous-auth=false`, the first step of the cut-over cut off the fleet](cut_over_without_anonymous_cuts_fleet.md)
 - [After a reload of the balancer, a frozen cache ended the scheduler](second_port_keeps_frozen_cache_after_reload.md)
 - [HAProxy refused the balancer's file for caches with IPv6 addresses](balancer_config_for_ipv6_is_refused.md)
+- [The pacer's floor ran away, and flooded a slow link](pacers_floor_floods_slow_link.md)
