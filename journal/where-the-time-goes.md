@@ -203,10 +203,65 @@ b2cd8188's four first syncs took 49 to 98 s with the controllers. We repeated ne
 
 The upgrade of kube-apiserver did not run at this size. `compat/bench` can now play it between machines, but the sets' time went to the runs above.
 
-## The release
+### Whose watches stall etcd
 
-The last questions for these machines: **whose watches stall etcd after a machine dies? Do the two stalls of minutes come back? What does an upgrade of kube-apiserver cost, and what are 0.8.0's figures beside 0.7.0's?**
-One machine showed the first stall with no caches, but was too busy to compare settings. The others have only appeared with 20,000 nodes.
+The last questions for these machines were: **whose watches stall etcd after a machine dies? Do the two stalls of minutes come back? What does an upgrade of kube-apiserver cost, and what are 0.8.0's figures beside 0.7.0's?**
+
+**They are not the caches'.** The stall repeats with only etcd, three kube-apiservers and the writer, at 20,000 pods and 3,000 writes a second. One such run even had 424 lagging watchers among 505 at one member.
+
+- **kube-apiserver starts it.** It has some 60 connections to each member, and gives those to the dead one up singly, from 11 s on and for over half a minute. Each watch then resumes at a survivor, tens of thousands of revisions back.
+  While any watch lags, etcd decodes all revisions since the oldest one, under the lock that writes need, and gives each watch a thousand.
+- **Our writer adds to it.** It repeats a write that has taken a second, and opens a watch to learn the revision of the first attempt. Those were the hundreds. With a get in their place, at most 7 watchers lagged.
+
+| No caches: the slowest write from 10 s after the fault on, s | Runs |
+| --- | --- |
+| No kube-apiservers | 0.2, 0.1, 0.2, 0.6 |
+| With them | 6.0; and with the get, 2.3 and 2.2 |
+| And `--watch-progress-notify-interval=5s` on etcd, as kubeadm sets it | 4.7, 3.4, 4.9; and with the get, 3.3, 0.9 and 2.8 |
+
+Each ran on one machine of 8 or 10 shared cores. Eight more runs there, and three on the larger machine, are left out because writes took seconds before the fault.
+
+**A wrong guess** was that this interval would remove the stall, since quiet kinds' watches would resume from nearer. The busy kinds' are enough. **What removes it is to give each kube-apiserver only the member on its own machine,** as kubeadm's stacked layout does.
+No survivor then has a watch at the dead member. Both columns have that interval, and 4e689641:
+
+| Full size, seconds from the fault: half, 99% | `--etcd-servers` names all members | Only its own |
+| --- | --- | --- |
+| Nodes that were hit: their share; first fresh | 0.1%; 3.6, 4.3 | 20%; 3.2, 4.6 |
+| All nodes' pods: fresh to stay | 17.9, 20.7 | 0, 4.1 |
+| **All nodes: fresh to stay** | **18.9, 20.9** | **0, 22.5** |
+| etcd's writes a second, before and from 14 s on | 6,400; 200 to 4,300 | No fall |
+| The slowest write from 5 s on | 32.4 | 1.5 |
+| An administrator's slowest list | Three failed | 1.4 |
+
+In the first, the writer still had a backlog of 7 s at the fault, and the doomed cache had called itself sick and had almost no clients. In the second, 22 s is a second fault: another cache's link stalled for 2 s, and it sent its clients away.
+
+### A machine's return
+
+Twice we healed the cut, and restarted all caches for 3 s while a new fleet synced, on 4e689641.
+
+- **With all members named, the fleet never synced.** All but 419 nodes were fresh within 33 s, before that restart took effect. But 172 waited for two minutes, and one node and the four controllers were not fresh after three.
+  The returned kube-apiserver answered ever less. We found and fixed [a likely cause](bugs/unanswered_watch_stays_forwarded.md) for 171 of the nodes. The others are not traced.
+- **With only its own member, 99% were fresh after 39 s,** and the controllers after 68.
+
+**The sick member is kube-apiserver's doing too.** A minute after that second return, the returned member had one lagging watcher, spent its time in `syncWatchers`, and applied 200 writes a second. Five minutes later it was 1.1 million behind.
+The watcher stayed while all caches were dead. It went when we killed that member's kube-apiserver, and the member then applied 5,500 a second.
+Probably it is the watch of the pods. kube-apiserver needs a minute to list 400,000, and then watches from 300,000 revisions back. So **at this rate of writes a kube-apiserver may not be able to start** without disabling a member.
+
+We ran a storm beside that member, with its kube-apiserver down and the other two out of memory. The past was lost, all informers of pods listed again, and 99% of the nodes were fresh after 63 s.
+About 150 nodes and the controllers never counted as fresh: they held writes that the sick member had not acknowledged, so the ledger lacked them. Of six that we looked up, etcd had four and had since replaced two. That run ended before its check.
+
+## An upgrade of kube-apiserver
+
+One run of `relabel-haproxy` on 69bbad51, with **300 writes of pods a second** in place of 3,000, for the reason above. Each kube-apiserver was away for 90 to 120 s. All 280,004 informers ended with the right contents.
+
+| Figure | Goal | Measured |
+| --- | --- | --- |
+| Informers that listed again: of pods; of endpoint slices; of the other seven kinds | Under 1% each | **5.3%; 3.4%;** none |
+| A node's longest interruption: half, 99%, the last, s | 2 | **8.5, 17.4, 26.4** |
+| The controllers': half, the last, s | 2 | **6.2, 55.3** |
+| Write p99, ms | | 118 |
+
+The pods move to the new build only when the last old process stops. One cache then listed them for 31 s, and found them equal. The others had the objects up to 15 s later. We did not trace the relists. 1.34 to 1.37 did not run at this size.
 
 ## What stands in the way
 
