@@ -4,6 +4,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Lost data
 
+- [Behind a second cache, a long write in etcd still ended a writer's lease](long_write_ends_chained_lease.md)
 - [A writer's lease ends if it begins to renew it during a long write in etcd](long_write_ends_moved_lease.md) (**open**)
 - [A long write in etcd ended a writer's lease unless a cache had granted it](long_write_ends_lease_from_etcd.md)
 - [A member with hardly any processor time lets renewed leases end](starved_member_ends_leases.md) (**open**)
@@ -133,6 +134,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Wrong answer
 
+- [A cache of 0.7.0 that follows a wrong copy lets its clients keep it](old_chained_cache_resumes_wrong_copy.md) (**open**)
 - [An informer keeps a canary's defaults if no cache could record that build](full_etcd_leaves_build_unrecorded.md) (**open**)
 - [An informer kept the defaults of a kube-apiserver that ended at once, or shared its address](unnamed_build_answers_forwarded_list.md)
 - [The witness lacked a write that came with a second copy](witness_lacks_copied_write.md)
@@ -496,6 +498,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [A cache that restarts while only the events' etcd is down refuses every caller with a certificate](events_outage_hangs_restarted_cache.md) (**open**)
+- [Draining a kube-apiserver behind a shared address made forwarded lists get 429 for a minute](drained_apiserver_refuses_forwarded_lists.md)
 - [Restarting a wrong cache makes a cache behind it report a rollback](cured_cache_raises_rollback_alarm.md) (**open**)
 - [A member that had dropped its first identity ignored `member disk-lost`](emptied_member_ignores_disk_lost.md)
 - [An old witness raised an alarm that the operator had settled](stale_witness_raises_settled_alarm.md)
@@ -805,6 +809,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Needless "too old"
 
+- [An outage of etcd can make informers relist although kube-apiserver's build never changed](outage_records_unnamed_build.md) (**open**)
 - [After an election of etcd, a new connection hid that a member had kept running](new_connection_hides_survivor.md)
 - [With only the API, a resume from just before a kind's first change got 410](first_change_expires_resume.md)
 - [Where etcd's metrics are at another port, the upgrade from 0.7.0 expires a resume](upgrade_with_split_ports_expires_resume.md) (**open**)

@@ -8,11 +8,11 @@ Status: fixed.
 
 **Cause.** The renewal waited for etcd's list of the lease's keys, which comes only after the write.
 
-**Fix.** A stream remembers up to 4,096 leases that it has renewed within their TTL. When the list is late, their renewals go ahead after 0.6 s, as a granter's do. A refusal ends that.
-So a client's other renewals no longer pile up for seconds either, which had [ended even a granter's lease](other_lease_ends_granters_lease.md). That follows by reading, and we did not run it with a thousand leases.
+**Fix.** A cache remembers up to 100,000 leases, each with a caller who has renewed it within its TTL and the last minute. At first [each stream did](long_write_ends_chained_lease.md). When the list is late, their renewals go ahead after 0.6 s, as a granter's do. A refusal ends that.
+So a client's other renewals no longer pile up for seconds either, which had [ended even a granter's lease](other_lease_ends_granters_lease.md). A tester lost none of 3,000 with the first form of this fix.
 
-**Test.** `a_stream_keeps_the_leases_that_it_was_allowed_while_etcd_lists_no_keys`, and `bugs/scripts/long_write_ends_lease_from_etcd.py`.
+**Test.** `a_writer_keeps_the_leases_that_it_was_allowed_while_etcd_lists_no_keys`, and `bugs/scripts/long_write_ends_lease_from_etcd.py`.
 
-**Cost.** A writer that loses the right to a lease between its last renewal and such a write can renew it until the write ends. One that was refused, or had not been renewing it, cannot.
+**Cost.** A writer that loses the right to a lease between its last renewal and such a write can renew it until the write ends. One that was refused, or had not been renewing it, cannot. Writers share the table, so one that fills it leaves the others without this protection.
 
-**What is left** is [a stream's first renewal](long_write_ends_moved_lease.md).
+**What is left** is [a caller's first renewal at a cache](long_write_ends_moved_lease.md).

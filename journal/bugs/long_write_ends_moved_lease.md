@@ -4,7 +4,7 @@ Status: open.
 
 **Found by** the author of [the wider fix](long_write_ends_lease_from_etcd.md), which leaves it.
 
-**How it shows.** etcd takes 6 s to apply one write. Meanwhile a plain writer opens a new stream at a cache, for a lease of 3 s that it did not get from a cache. The lease ends, with its key.
+**How it shows.** etcd takes 6 s to apply one write. Meanwhile a plain writer first renews at a cache a lease of 3 s that it did not get from one. The lease ends, with its key.
 The client gets no answer to those renewals, so it can know. Granting the lease at a cache, with no id, avoids it.
 
 **Cause.** The cache has to check the caller's right against the lease's keys, and etcd lists none until the write ends.

@@ -25,7 +25,6 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use self::batches::Batches;
-use self::kept::KeptLeases;
 use crate::access;
 use crate::backend::Backend;
 use crate::call::Call;
@@ -56,6 +55,7 @@ pub struct Renewals {
     /// The path upstream that a cache tries first: the one that last answered.
     first_path: AtomicUsize,
     verdicts: rights::Verdicts,
+    kept: kept::KeptLeases,
 }
 
 impl Default for Renewals {
@@ -65,15 +65,9 @@ impl Default for Renewals {
             spare_places: Semaphore::new(SPARE_PLACES).into(),
             first_path: 0.into(),
             verdicts: rights::Verdicts::default(),
+            kept: kept::KeptLeases::default(),
         }
     }
-}
-
-/// What the renewals on one stream share.
-#[derive(Default)]
-struct OfStream {
-    batches: Arc<Batches>,
-    kept: KeptLeases,
 }
 
 /// What the store has decided about one renewal.
@@ -107,7 +101,7 @@ async fn renew_all<B: Backend>(
     writer: &mut ResponseWriter,
 ) -> Result<(), Status> {
     let own_places = &Arc::new(Semaphore::new(RENEWALS_PER_STREAM));
-    let of_stream = &Arc::new(OfStream::default());
+    let batches = &Arc::new(Batches::default());
     let started = stream::try_unfold(requests, |mut requests| async move {
         let Some(request) = requests.next(RENEWAL_BYTES).await? else {
             return Ok::<_, Status>(None);
@@ -117,7 +111,7 @@ async fn renew_all<B: Backend>(
             own = own_places.clone().acquire_owned() => own,
             spare = renewals.spare_places.clone().acquire_owned() => spare,
         };
-        let task = start(call.clone(), renewals.clone(), of_stream.clone(), request).await;
+        let task = start(call.clone(), renewals.clone(), batches.clone(), request).await;
         let outcome = task.unwrap_or_else(|_| Err(Error::Stopped.into()));
         let began = Instant::now();
         let outcome = outcome.map(move |it| Ok::<_, Status>((it, began, place)));
@@ -174,14 +168,14 @@ async fn keep_place<F: Future + Unpin>(
 async fn start<B: Backend>(
     call: Arc<Call<B>>,
     renewals: Arc<Renewals>,
-    of_stream: Arc<OfStream>,
+    batches: Arc<Batches>,
     request: LeaseKeepAliveRequest,
 ) -> AbortOnDropHandle<Result<Outcome, Status>> {
     let (note_seat, has_seat) = tokio::sync::oneshot::channel();
     let task = AbortOnDropHandle::new(tokio::spawn(Box::pin(async move {
         let _seat = renewals.seats.wait_for(call.flow, 1).await;
         _ = note_seat.send(());
-        resend::until_answered(&call, &renewals, &of_stream, request).await
+        resend::until_answered(&call, &renewals, &batches, request).await
     })));
     _ = has_seat.await;
     task

@@ -17,7 +17,7 @@ use tonic::{Code, Status};
 use super::attempt::{Attempt, renew_locally};
 use super::batches::Batches;
 use super::rights::may_renew;
-use super::{OfStream, Outcome, Renewals};
+use super::{Outcome, Renewals};
 use crate::backend::{Authority, Backend, Store};
 use crate::call::Call;
 use crate::delivery::DELIVERY_TIMEOUT;
@@ -33,21 +33,14 @@ const EARLY: Duration = Duration::from_secs(2);
 /// Doubled at each failure, so that renewals do not spin while every server refuses.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(20);
 
-pub(super) async fn until_answered<B: Backend>(
+pub async fn until_answered<B: Backend>(
     call: &Arc<Call<B>>,
     renewals: &Renewals,
-    OfStream { batches, kept }: &OfStream,
+    batches: &Arc<Batches>,
     request: LeaseKeepAliveRequest,
 ) -> Result<Outcome, Status> {
     match &call.front.authority {
-        Authority::Upstream(upstream) => {
-            let is_kept = kept.includes(request.id);
-            let outcome = at_cache(call, &**upstream, renewals, request, is_kept).await?;
-            if call.renewal_needs_keys() {
-                kept.note(&outcome);
-            }
-            Ok(outcome)
-        }
+        Authority::Upstream(upstream) => at_cache(call, &**upstream, renewals, request).await,
         Authority::Local(store) => at_member(call, store, batches, request).await,
     }
 }
@@ -57,24 +50,29 @@ async fn at_cache<B: Backend>(
     upstream: &dyn Upstream,
     renewals: &Renewals,
     request: LeaseKeepAliveRequest,
-    is_kept: bool,
 ) -> Result<Outcome, Status> {
     let (first_path, id) = (&renewals.first_path, request.id);
-    let share = || renewals.verdicts.share(id, call.route.rights());
+    let (kept, rights) = (&renewals.kept, call.route.rights());
+    let share = || renewals.verdicts.share(id, rights);
     let verdict = call.renewal_needs_keys().then(share);
     if let Some(verdict) = &verdict {
         let judging = by_any_path(call, upstream, first_path, |attempt| async move {
-            may_renew(&attempt, id, is_kept).await
+            may_renew(&attempt, id, kept.includes(id, rights)).await
         });
         let allowing = Box::pin(timeout(DELIVERY_TIMEOUT, verdict.allows(judging)));
         if !allowing.await.or(Err(Error::Timeout))?? {
+            kept.note(&Outcome::Denied(id), rights);
             return Ok(Outcome::Denied(id));
         }
     }
-    by_any_path(call, upstream, first_path, |attempt| async move {
+    let renewing = by_any_path(call, upstream, first_path, |attempt| async move {
         attempt.renew(request).await
-    })
-    .await
+    });
+    let outcome = renewing.await?;
+    if verdict.is_some() {
+        kept.note(&outcome, rights);
+    }
+    Ok(outcome)
 }
 
 async fn by_any_path<'a, B: Backend, T, F: Future<Output = Result<T, Status>>>(

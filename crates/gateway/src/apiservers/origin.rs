@@ -69,11 +69,14 @@ impl Server {
         }
         let mut own = self.connection(Lane::Own).await?;
         for _ in 0..MAX_DIALS {
-            if self.fits(&own, &clue).await? {
+            // kube-apiserver may shed any connection between two requests.
+            if matches!(self.fits(&own, &clue).await, Ok(true)) {
                 return Ok((own.process.clone()).expect("our own connections name their process"));
             }
             own = self.new_connection(Lane::Own).await?;
         }
+        // A balancer that drains a process keeps its connections.
+        self.retire_callers_connections();
         bail!("the cache's own connections lead to other processes")
     }
 

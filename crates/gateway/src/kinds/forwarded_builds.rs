@@ -73,7 +73,11 @@ impl ForwardedBuilds {
         // Without etcd, kube-apiserver can take 20 s to name its gates.
         let is_in_touch = memory.state().is_some();
         let name = match is_in_touch {
-            true => Some(defaults.of(&process).await?),
+            true => {
+                // A balancer may be draining the process, so that only callers' connections reach it.
+                let redial = |_: &_| process.server().retire_callers_connections();
+                Some(defaults.of(&process).await.inspect_err(redial)?)
+            }
             false => defaults.known_of(&process),
         };
         let is_recorded = || Some(defaults_in(&*memory.last_state()?).contains(name.as_ref()?));

@@ -79,3 +79,14 @@ async fn behind_a_balancer_the_build_on_the_callers_own_connection_is_recorded()
         assert_eq!(world.memory.held_releases(), ["v1.2.0"]);
     }
 }
+
+#[tokio::test]
+async fn lists_leave_a_process_that_only_the_callers_connection_still_reaches() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    get(&gateway, &ann, "/echo", &[]).await;
+    let drained = world.seen("/echo")[0].connection;
+    world.script.lock().processes.insert(drained, 7);
+    get(&gateway, &ann, PODS, &AS_BOB).await;
+    assert_eq!(get(&gateway, &ann, PODS, &AS_BOB).await.status(), 200);
+}

@@ -230,7 +230,7 @@ async fn only_its_granter_renews_a_lease_while_etcd_lists_no_keys() {
 }
 
 #[tokio::test]
-async fn a_stream_keeps_the_leases_that_it_was_allowed_while_etcd_lists_no_keys() {
+async fn a_writer_keeps_the_leases_that_it_was_allowed_while_etcd_lists_no_keys() {
     let mut cluster = Cluster::builder().tls().caches(0).start().await;
     let (stall, is_stalled) = tokio::sync::watch::channel(false);
     start_cache_behind(&mut cluster, &[], move |request| {
@@ -272,6 +272,8 @@ async fn a_stream_keeps_the_leases_that_it_was_allowed_while_etcd_lists_no_keys(
         renew(own);
         assert_eq!(next().await, Some((own, 600)));
     }
+    // A cache behind this one makes a call for each renewal.
+    assert_eq!(writer.renew(own).await, Some(600));
 }
 
 #[tokio::test]
