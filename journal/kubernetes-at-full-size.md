@@ -92,6 +92,7 @@ None of the three with 20,000 nodes was valid. The builds were optimized without
 - **The third run** lost its figures because etcd refused a write as "too many requests", which the writer now sends again.
 - **In the fourth,** the restart itself caused one 410. The other 4,070 came two minutes later, from the slow cache's stall. So did the last nodes, and probably the slow writes. The check stopped at the first informer that lacked a write after 90 s.
   That cache was then holding resumes for a past of 127,000 unfetched versions, which would explain it. **We did not prove that the informer was only late.** The caches also moved 124,000 connections in that run, for a fleet of 60,000.
+  It has not recurred. Before the release of 0.8.0, four more runs at full size checked each of 280,000 to 300,000 informers, and none lacked a write. That is no proof, so it stays a known issue.
 - **The fifth** repeated the fourth with release build d8582f5c, and its budget ended it before the check. The slow cache [had no pods for 70 s](a-kind-that-lags.md). The replay [fell 3 s short](bugs/replay_falls_seconds_short.md),
   so 20,004 informers relisted. The nodes were fresh after 35 to 45 s, and two controllers not by 161.
 

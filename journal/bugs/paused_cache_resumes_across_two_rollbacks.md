@@ -25,4 +25,7 @@ An operator needs more than a minute to swap the disks twice, so the last way co
 **Why no floor closes it.** The floor covers only the revisions that the returned disk has reached. With 15 writes in the history in between, and a resume after etcd had passed them, the fault showed even with a floor after every restart.
 The [proof for one rollback](prompt_cache_resumes_across_rollback.md) holds for any lost history whose caches never return: to refuse it, a cache would have to refuse every revision after every power cut.
 
+**Why the second cache cannot close it either,** by reasoning. All that it writes to etcd goes with the disk. It could tell the first cache directly, but that one may be cut off.
+To wait for its answer would let one dead cache stop all others after every power cut.
+
 **Test.** `bugs/scripts/paused_cache_resumes_across_two_rollbacks.py`, which is expected to fail. `TestACacheThatWasAwayForAMinuteDuringARestartOfEtcdVouchesForNoEarlierRevision` covers the part that is closed.

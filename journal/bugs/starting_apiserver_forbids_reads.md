@@ -19,4 +19,7 @@ Status: fixed.
 
 **Also found,** by reading: a read that its review had denied was forwarded with no check of its revision. If kube-apiserver then allowed it, it could resume from below a [floor](../floors.md). The check now follows such an answer.
 
+**This probably explains** the 14 permitted reads that got 403 in [the last check of 0.7.0](../last-check-of-0.7.0.md), in a run with restores. Its record is gone, so we repeated the trigger: the script's case `restore` restores etcd and restarts kube-apiserver four times.
+0.7.0 gave 403 in two runs of three, to 4 and 23 lists. The fixed program gave none in three. The audit's fleets now fail on any 403.
+
 **Test.** `crates/gateway/tests/gateway/startup.rs`, `a_resume_that_its_review_denies_and_kube_apiserver_allows_is_held_to_the_floor`, `bugs/scripts/starting_apiserver_forbids_reads.py` and `starting_apiserver_forbids_tokens.py`.

@@ -32,6 +32,7 @@ Other programs shared those cores, so the last row does not show where the thres
 | No lease ends while the leader cannot hear a member | With one member dead, no lock would ever pass on |
 | No lease ends while a member says that it is behind | One sick follower, or one client that floods, would do the same to the whole store. A starved member also says so late |
 | A lease ends only once the member that last renewed it has read all that it was sent | That member cannot know: under flow control, the renewals wait at the client. The leader must also give up on a silent member, and a starved one may be silent |
+| A member that falls behind ends its streams, so that their clients move | It needs processor time to notice and to act, and a client may know no other member. While all are slow, [nobody would get an answer](../renewals.md#options-that-lost) |
 | Any of these, for a limited time | It lengthens every lease, and only moves the threshold. None helps renewals that wait at a cache |
 
 **A wrong guess.** We first suspected slow commits, of which the leader counts up to 2 s each. With syncs of 0.4 to 1.5 s on all members, no run lost any of 4,000 leases, and with 0.7 and 1 s none of 12,000.
