@@ -84,7 +84,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [a-kind-that-lags](a-kind-that-lags.md) | Why a cache stalled after it left a busy kube-apiserver, and when a late kind makes a cache sick |
 | [read-once](read-once.md) | Taking the copy of etcd from other caches, reading it in shares, and why no lost history is handed over |
 | [replaying-side-by-side](replaying-side-by-side.md) | Why a saturated kube-apiserver replays slowly, opening more watches the slower they are, and giving up a lost past at once |
-| [ended-watches](ended-watches.md) | What a controller and an administrator wait for after a restart, and replacing a watch that kube-apiserver has ended but not closed |
+| [ended-watches](ended-watches.md) | What a controller and an administrator wait for after a restart, and a trial, taken back, of replacing a watch that kube-apiserver has ended but not closed |
 | [kinds-from-peers](kinds-from-peers.md) | Taking a kind's objects and past from another cache, and getting the past sooner |
 | [comparisons-in-the-store](comparisons-in-the-store.md) | Starting a large kind with no list |
 | [listing-at-once](listing-at-once.md) | Listing a large kind at all kube-apiservers, and what else a storm asks of them |

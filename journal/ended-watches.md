@@ -1,8 +1,9 @@
 # Ended watches, and what the controller and the administrator wait for
 
-**Result.** A replay now replaces a watch that has fallen silent, and checks all kube-apiservers before it begins. In two alternating pairs that shortened it from 3.2 and 3.0 s to 2.6 and 2.1.
+**Result.** We tried replacing a replay's watch that has fallen silent, and checking all kube-apiservers before it begins (63d93d1c, with tests in f1b67286). In two alternating pairs that shortened it from 3.2 and 3.0 s to 2.6 and 2.1.
 **We could not show that the fleet is fresh any sooner,** since our cores were shared and the storms varied more than that. The regressions of `outage` against 0.7.0 are traced in part, and not removed.
-The decision stands, and adds to [replaying side by side](replaying-side-by-side.md).
+**We took the changes back.** At full size both storms with them lost the past, and took 72 and 84 s, where one of 4e689641 on the same machines took 24.7. That does not convict them, since those storms were
+at the edge of what kube-apiserver keeps. But there was no gain to set against the doubt. [Replaying side by side](replaying-side-by-side.md) stands as it was.
 
 ## What was traced
 

@@ -44,7 +44,6 @@ The garbage includes that of the writes and gets during the trial, and for at le
 | After 0.2 s, a watch would need over 0.5 s to reach the next | More ahead of it, down to 4,500 events each, and at most eight for each server |
 | A short way is slow, and another server is four times as quick or has finished | A rival there |
 | The changes are about to be forgotten | One at every server |
-| A watch has [stopped](ended-watches.md), though its response is open | A successor |
 
 A healthy kube-apiserver so gets few watches, and a quiet kind one. A watch that expects a later change lasts up to 8 s, where 3 s used to end slow ones needlessly.
 

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::{self, BoxFuture, OptionFuture};
+use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -27,11 +26,9 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct LongPast {
     pub(super) shared: Arc<Shared>,
     pub(super) archive: Arc<KindArchive>,
-    pub(super) looks: Arc<Mutex<Vec<Look>>>,
+    /// The other processes that have been found to keep the kind in our store.
+    pub(super) located: Arc<Mutex<Vec<Pinned>>>,
 }
-
-/// Another process, and a cell that is filled once it has been found to keep the kind in our store.
-type Look = (Pinned, Arc<OnceCell<()>>);
 
 impl LongPast {
     /// All kube-apiservers that show the kind as the one does which is followed. That one comes first.
@@ -65,50 +62,20 @@ impl LongPast {
             .await
             .ok()?;
         let is_alike = defaults.of(&other).await.ok()? == defaults.of(&own).await.ok()?;
-        if is_alike && !own.is_same_process(&other) {
-            self.locate_at(&other).await?;
+        let located = &self.located;
+        let is_located =
+            (located.lock().iter().chain([&*own])).any(|it| it.is_same_process(&other));
+        if is_alike && !is_located {
+            find_in_store(&self.shared, &self.archive.kind, &other)
+                .await
+                .ok()?;
+            located.lock().push(other.clone());
         }
         is_alike.then(|| {
             let archive = KindArchive::new(self.archive.kind.clone(), servers.clone());
             archive.source.store(Some(other.into()));
             archive
         })
-    }
-
-    /// Whether `process` keeps the kind in our store. Once that is so, it is not asked again.
-    async fn locate_at(&self, process: &Pinned) -> Option<()> {
-        let found = {
-            let mut looks = self.looks.lock();
-            let known = looks.iter().position(|(it, _)| it.is_same_process(process));
-            let nth = known.unwrap_or(looks.len());
-            looks.extend(known.is_none().then(|| (process.clone(), Arc::default())));
-            looks[nth].1.clone()
-        };
-        let finding = || find_in_store(&self.shared, &self.archive.kind, process);
-        found.get_or_try_init(finding).await.ok().copied()
-    }
-
-    /// Finds out what [`LongPast::alike`] will need, while a large cluster's pods are being located at
-    /// `followed`. A moment later the copy of the store makes that take seconds, and the whole replay
-    /// would fall on the followed server.
-    pub(super) async fn prepare(self, followed: Pinned) {
-        let Shared {
-            servers,
-            defaults,
-            memory,
-            ..
-        } = &*self.shared;
-        if self.archive.kind.resource() != "pods" || !memory.has_many_pods().await {
-            return;
-        }
-        let check = async |server| {
-            let process = Pinned::to(servers, server).await.ok()?;
-            let locating = (!process.is_same_process(&followed)).then(|| self.locate_at(&process));
-            let (_, located) = tokio::join!(defaults.of(&process), OptionFuture::from(locating));
-            located?
-        };
-        let checks = Vec::from_iter(servers.all().map(check));
-        _ = timeout(CHECK_TIMEOUT, future::join_all(checks)).await;
     }
 }
 

@@ -139,8 +139,6 @@ pub struct Routes {
     pub(super) all_surveyed: AtomicI64,
     /// Whether surveys keep failing, so that reads should not wait for the next one.
     pub(super) is_survey_stuck: AtomicBool,
-    /// See [`crate::Memory::has_many_pods`].
-    had_many_pods: AtomicBool,
 }
 
 impl Routes {
@@ -153,7 +151,6 @@ impl Routes {
             built_in_surveyed: 0.into(),
             all_surveyed: 0.into(),
             is_survey_stuck: false.into(),
-            had_many_pods: false.into(),
         }
     }
 
@@ -198,7 +195,6 @@ impl Routes {
     /// their past.
     pub async fn prepare_pods(self: Arc<Self>) {
         if self.memory.has_many_pods().await {
-            self.had_many_pods.store(true, SeqCst);
             // Like a resume, it needs no list.
             let resume = Attributes {
                 verb: Verb::Watch,
@@ -312,11 +308,7 @@ impl Routes {
 
     /// Whether a read's kind is known to be large, so that memory may need seconds to have it or to catch up.
     pub fn is_large(&self, read: &Attributes) -> bool {
-        match (self.entry(&read.kind())).filter(|it| it.borrow().located_at > 0) {
-            Some(located) => located.borrow().conduct.is_large,
-            // In a storm it can take seconds to locate them.
-            None => read.resource() == "pods" && self.had_many_pods.load(SeqCst),
-        }
+        (self.entry(&read.kind())).is_some_and(|entry| entry.borrow().conduct.is_large)
     }
 
     /// The revision before which the objects of a read's kind may have had another form.

@@ -16,7 +16,6 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::archive::KindArchive;
 use super::definitions::Stamp;
@@ -180,7 +179,7 @@ impl Supplier {
             let long_past = LongPast {
                 shared: shared.clone(),
                 archive: archive.clone(),
-                looks: Arc::default(),
+                located: Arc::default(),
             };
             let run = Run {
                 long_past: long_past.clone(),
@@ -412,8 +411,6 @@ impl Run<'_> {
     async fn follow(&self, server: &Server) -> Result<(), Failure> {
         let Supplier { shared, kind, .. } = self.supplier;
         let source = in_time(Pinned::to(&shared.servers, server)).await??;
-        let preparing = self.long_past.clone().prepare(source.clone());
-        let _preparing = AbortOnDropHandle::new(tokio::spawn(preparing));
         let locating = async {
             let location = locate(shared, kind, &source).await?;
             self.check_schema(&source).await?;

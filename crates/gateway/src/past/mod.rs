@@ -96,10 +96,7 @@ impl Replayer {
             tasks.retain(|id, _| schedule.is_open(*id));
             while !schedule.is_over() {
                 tokio::select! {
-                    _ = ticks.tick() => {
-                        schedule.tick();
-                        break;
-                    }
+                    _ = ticks.tick() => break,
                     Some(report) = reports.recv() => {
                         let has_ended = report.end.is_some();
                         schedule.take(report, Instant::now());

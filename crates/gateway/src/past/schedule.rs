@@ -1,7 +1,7 @@
 //! Decides which watches a replay opens, and at which servers. Nothing here touches a socket or a clock.
 //!
 //! Every gap gets a watch at its start. A watch that would take long over the way to the next one gets others
-//! ahead of it, or, if that way is short, a rival at a much quicker server. One that has stopped gets a successor.
+//! ahead of it, or, if that way is short, a rival at a much quicker server.
 
 use std::time::Duration;
 
@@ -29,10 +29,6 @@ const RIVAL_SPEEDUP: f64 = 4.0;
 const RIVAL_SECONDS: f64 = 2.0;
 /// A watch may take so long to open even at a server that then sends quickly.
 const RIVAL_DELAY: Duration = Duration::from_secs(1);
-/// A watch has stopped if it brings nothing for so many ticks, and for so many times as long as ever before.
-/// Ticks count and not time, so that a stall of the cache itself stops none.
-const STOPPED_TICKS: u32 = 6;
-const STOPPED_FACTOR: u32 = 3;
 /// A watch is closed once it is so far behind what others have read.
 const MAX_LAG_REVISIONS: i64 = 1024;
 /// A watch may go on for so long beyond the start of the next, in case that one is late.
@@ -98,21 +94,11 @@ struct Watch {
     moved_at: Instant,
     /// When it was opened, or last got a rival.
     challenged_at: Instant,
-    /// Since its last report, and the most between two.
-    idle_ticks: u32,
-    most_idle_ticks: u32,
 }
 
 impl Watch {
     fn is_silent(&self) -> bool {
         self.position == self.order.after
-    }
-
-    /// kube-apiserver keeps the response of a watch that it has ended open, until it has copied every event
-    /// up to the present. That takes seconds, and only the silence shows it.
-    fn has_stopped(&self) -> bool {
-        !self.is_silent()
-            && self.idle_ticks >= STOPPED_TICKS.max(STOPPED_FACTOR * self.most_idle_ticks)
     }
 
     /// In revisions a second.
@@ -178,10 +164,6 @@ impl<'a> Schedule<'a> {
         }
     }
 
-    pub fn tick(&mut self) {
-        self.watches.iter_mut().for_each(|it| it.idle_ticks += 1);
-    }
-
     pub fn take(&mut self, report: Report, now: Instant) {
         let Some(nth) = (self.watches.iter()).position(|it| it.order.id == report.id) else {
             return;
@@ -193,10 +175,6 @@ impl<'a> Schedule<'a> {
             after: watch.position,
             through: report.whole + i64::from(is_last),
         };
-        let idle_ticks = std::mem::take(&mut watch.idle_ticks);
-        if !watch.is_silent() {
-            watch.most_idle_ticks = watch.most_idle_ticks.max(idle_ticks);
-        }
         (watch.position, watch.moved_at) = (read.through, now);
         self.sample.0 += report.changes.len();
         self.sample.1 += read.through - read.after;
@@ -244,8 +222,6 @@ impl<'a> Schedule<'a> {
                 after,
                 revisions,
                 ?lasted,
-                watch.idle_ticks,
-                watch.most_idle_ticks,
                 "a replaying watch has ended"
             );
         }
@@ -287,7 +263,7 @@ impl<'a> Schedule<'a> {
         // Each accepted watch costs its server the whole distance, even if the replay is abandoned.
         let is_doubted = self.replayer.is_doubtful && self.sample.1 == 0;
         // Gaps that nobody reads come first, since the servers take only so many watches.
-        for (leg, readers) in self.legs_without_stopped() {
+        for (leg, readers) in self.legs() {
             if readers.is_empty() {
                 let most = if is_doubted {
                     1
@@ -298,7 +274,7 @@ impl<'a> Schedule<'a> {
                 self.cut(leg, None, count.clamp(1, most), now);
             }
         }
-        for (leg, readers) in self.legs_without_stopped() {
+        for (leg, readers) in self.legs() {
             let is_silent = readers.iter().all(Watch::is_silent);
             if is_silent && (is_doubted || (self.replayer.is_urgent)(leg.after)) {
                 self.ask_all(leg, &readers, now);
@@ -348,18 +324,6 @@ impl<'a> Schedule<'a> {
                 let readers = self.watches.iter().filter(is_reader).copied();
                 (Stretch { after, through }, readers.collect())
             }));
-        }
-        legs
-    }
-
-    /// The same, less the readers that have stopped. Those stay open, in case they have only paused.
-    fn legs_without_stopped(&self) -> Vec<(Stretch, Vec<Watch>)> {
-        let mut legs = self.legs();
-        // A quiet kind's watch is never ended. It is silent because it waits for a bookmark.
-        if self.sample.0 as f64 >= LEAST_EVENTS {
-            for (_, readers) in &mut legs {
-                readers.retain(|it| !it.has_stopped());
-            }
         }
         legs
     }
@@ -508,8 +472,6 @@ impl<'a> Schedule<'a> {
             opened_at: now,
             moved_at: now,
             challenged_at: now,
-            idle_ticks: 0,
-            most_idle_ticks: 0,
         });
     }
 }

@@ -375,63 +375,6 @@ async fn saturated_servers_get_their_watches_side_by_side() {
     );
 }
 
-/// A change in every revision. It ends a watch after 3,500 changes, and as kube-apiserver does, it closes
-/// the response only once it has copied the rest, at 15,000 a second.
-#[derive(Default)]
-struct Lingering(Mutex<usize>);
-
-impl WatchCache for Lingering {
-    fn replay(&self, after: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
-        *self.0.lock() += 1;
-        let watch = OneSlowServer(1.into()).replay(after, None).take(3500);
-        let copying = Duration::from_millis((HEAD - after).max(0) as u64 / 15);
-        let silence = futures::stream::pending().take_until(tokio::time::sleep(copying));
-        watch.chain(silence).boxed()
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_watch_that_has_been_ended_gets_a_successor_before_its_response_is_closed() {
-    let (servers, began) = (
-        [(); 3].map(|()| Arc::<Lingering>::default()),
-        Instant::now(),
-    );
-    let replayer = Replayer {
-        changes_per_revision: 1.0,
-        ..Replayer::new(servers.clone().map(|it| it as _).into())
-    };
-    let replayed = replayer.replay(50_000, HEAD, usize::MAX).await;
-    let revisions = replayed.changes.iter().map(|it| it.version.revision);
-    assert!(revisions.eq(50_001..=HEAD));
-    let watches: usize = servers.iter().map(|it| *it.0.lock()).sum();
-    // This is virtual time.
-    let took = began.elapsed();
-    assert!(
-        took < Duration::from_secs(2) && watches <= 24,
-        "{took:?}, {watches}"
-    );
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_quiet_kinds_watch_is_left_to_wait_for_its_bookmark() {
-    #[derive(Default)]
-    struct Quiet(Mutex<usize>);
-
-    impl WatchCache for Quiet {
-        fn replay(&self, after: i64, _: Option<i64>) -> BoxStream<'static, Replayed> {
-            *self.0.lock() += 1;
-            let changes = OneSlowServer(1.into()).replay(after, None).take(50);
-            let pause = tokio::time::sleep(Duration::from_millis(900));
-            let bookmark = futures::stream::once(pause).map(|()| Replayed::Through(HEAD));
-            changes.chain(bookmark).boxed()
-        }
-    }
-
-    let server = Arc::<Quiet>::default();
-    let replayed = replay(server.clone(), 10, 500, usize::MAX).await;
-    assert_eq!((replayed.changes.len(), *server.0.lock()), (49, 1));
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_replay_that_cannot_reach_far_enough_is_abandoned_at_the_first_refusals() {
     for openings in [[50; 3], [300, 300, 1400]] {

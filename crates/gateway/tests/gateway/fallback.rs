@@ -434,16 +434,6 @@ async fn a_cache_that_is_cut_off_keeps_its_last_verdict_on_restores() {
 }
 
 #[tokio::test]
-async fn a_persons_list_does_not_wait_until_a_large_clusters_pods_are_located() {
-    let world = World::new(1);
-    world.memory.0.lock().has_many_pods = true;
-    world.script.lock().stalls = Some(|it| it.uri == "/api/v1/pods?limit=1");
-    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
-    let answer = get(&gateway, &ann, "/api/v1/namespaces/a/pods", &[]).await;
-    assert_eq!(source(&answer), world.servers[0].url);
-}
-
-#[tokio::test]
 async fn a_persons_list_of_a_namespace_leaves_a_large_kind_that_is_listed_but_late() {
     let world = World::new(1);
     world.script.lock().more_pods = 150_000;

@@ -3,7 +3,7 @@
 use futures::StreamExt;
 
 use crate::apiserver::PODS;
-use crate::world::{World, eventually, until_it_goes_to, within_a_minute};
+use crate::world::{World, eventually, until_it_goes_to};
 
 #[tokio::test]
 async fn no_past_is_replayed_by_a_kube_apiserver_that_keeps_the_kind_in_another_etcd() {
@@ -29,36 +29,4 @@ async fn no_past_is_replayed_by_a_kube_apiserver_that_keeps_the_kind_in_another_
         let used = std::collections::BTreeSet::from_iter(watches());
         assert_eq!(used.len(), servers_used);
     }
-}
-
-#[tokio::test]
-async fn a_large_clusters_other_kube_apiserver_is_checked_while_the_pods_are_being_located() {
-    let world = World::new(2);
-    world.memory.0.lock().has_many_pods = true;
-    world.script.lock().stalls = Some(|it| it.uri == "/api/v1/pods?limit=1");
-    let _gateway = world.ready_gateway().await;
-    let looks = || world.seen("/api/v1/namespaces/default/pods?limit=1");
-    eventually("the other is checked", || !looks().is_empty()).await;
-    assert!(world.script.lock().own_watches.is_empty());
-}
-
-#[tokio::test]
-async fn a_kube_apiserver_that_has_failed_the_early_check_replays_nothing() {
-    let world = World::new(2);
-    world.memory.0.lock().has_many_pods = true;
-    world.script.lock().overrides_only_pods = true;
-    world.script.lock().revision_offset = 1;
-    world.script.lock().without_override = world.servers[0].url.clone();
-    let gateway = world.ready_gateway().await;
-    let are_ready = || (gateway.report().apiservers.iter()).all(|it| it.problem.is_none());
-    eventually("both are ready", are_ready).await;
-    let watches = || world.script.lock().own_watches.clone();
-    eventually("it is watched", || !watches().is_empty()).await;
-    let looks = || world.seen("/api/v1/namespaces/default/pods?limit=1");
-    eventually("the other is checked", || !looks().is_empty()).await;
-
-    let past = world.memory.0.lock().long_past.take().unwrap();
-    let replayed = past.apiservers()[1].replay(7, Some(8));
-    assert_eq!(within_a_minute(replayed.count()).await, 0);
-    assert!(!watches().contains(&world.servers[1].url));
 }

@@ -28,7 +28,6 @@ pub const RECORD: &str = "tidemark%defaults";
 pub struct Contents {
     pub is_filling: bool,
     pub is_sick: bool,
-    pub has_many_pods: bool,
     /// Whether the store does not even tell its revision.
     pub is_cut_off: bool,
     /// How long each question for that waits, and how many there have been.
@@ -120,10 +119,6 @@ impl Memory for FakeMemory {
 
     fn is_sick(&self) -> bool {
         self.0.lock().is_sick
-    }
-
-    async fn has_many_pods(&self) -> bool {
-        self.0.lock().has_many_pods
     }
 
     async fn read(
