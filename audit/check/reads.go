@@ -108,7 +108,9 @@ func (c *checker) checkWatch(w *Watch) {
 	if err := c.replay(w); err != nil {
 		c.fail(Stream, "watch %+v of %+v after %d: %v", w.Exchange, w.Filter, w.After, err)
 	}
-	if count := len(w.Messages); c.wasSkipped(w.After) && count > 0 && w.Messages[count-1].Revision() > w.After {
+	// An etcd watch names the first revision that it wants, which may be the one that the store skipped to.
+	isFromSkipped := c.wasSkipped(w.After) && (w.HTTP || c.wasSkipped(w.After+1))
+	if count := len(w.Messages); isFromSkipped && count > 0 && w.Messages[count-1].Revision() > w.After {
 		c.fail(Stream, "watch %+v of %+v was served from revision %d, which the store had skipped", w.Exchange, w.Filter, w.After)
 	}
 	c.checkResumePoints(w)

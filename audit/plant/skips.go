@@ -30,6 +30,6 @@ var LoneFaults = []Fault{
 		return true
 	}},
 	{"a watch is served from a skipped revision", check.Stream, func(r *Record) bool {
-		return first(r.Watches, func(w *Watch) bool { return w.After == r.Skips[0].To && len(w.Messages) > 0 }, func(w *Watch) { w.After-- })
+		return first(r.Watches, func(w *Watch) bool { return w.After == r.Skips[0].To && len(w.Messages) > 0 }, func(w *Watch) { w.After -= 2 })
 	}},
 }
