@@ -30,8 +30,10 @@ def cache_ends(rig):
 def shared_token(rig, has_token=True):
     with open(rig.dir / "tokens", "a") as tokens:
         tokens.write("token-of-informer,informer,2,system:masters\n")
-    balancer = Relay(BASE + 8 + has_token, API)
-    canary = start_with_canary(rig, BASE + 8 + has_token)
+    # A relay outlives its case, so it stays clear of the 20 ports that the next rig wants free.
+    port = BASE + 20 + has_token
+    balancer = Relay(port, API)
+    canary = start_with_canary(rig, port)
     balancer.to = API if CONTROL else CANARY
     if has_token:
         conn = http.client.HTTPSConnection("127.0.0.1", CACHE, context=ssl.create_default_context(cafile=rig.dir / "ca.crt"))
