@@ -99,7 +99,7 @@ func (f *Fleet) startWitnesses() (err error) {
 		}
 		return err == nil
 	})
-	f.history.Size, f.history.changes = f.Size, map[group][]*change{}
+	f.history.Size, f.history.changes, f.history.waits = f.Size, map[group][]*change{}, map[int64]chan struct{}{}
 	f.history.head.Store(f.history.base)
 	for _, member := range f.members {
 		f.witnesses.Repeat(50*time.Millisecond, f.witness(member))

@@ -30,6 +30,8 @@ type history struct {
 	revisions []sighting // The first is base + 1.
 	// arrivals rise. Each is the first that anybody heard of so high a revision, which a writer does before a witness that lags.
 	arrivals []arrival
+	// waits holds a channel for each revision that readers wait for. If thousands of them polled, the witnesses would never catch up.
+	waits map[int64]chan struct{}
 }
 
 type arrival struct {
@@ -73,7 +75,26 @@ func (h *history) add(revision int64, versions []version) bool {
 		}
 	}
 	h.head.Store(revision)
+	if reached, exists := h.waits[revision]; exists {
+		close(reached)
+		delete(h.waits, revision)
+	}
 	return true
+}
+
+// reaching gives a channel that is closed once the history has a revision.
+func (h *history) reaching(revision int64) <-chan struct{} {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	reached, exists := h.waits[revision]
+	if !exists {
+		if reached = make(chan struct{}); revision <= h.head.Load() {
+			close(reached)
+		} else {
+			h.waits[revision] = reached
+		}
+	}
+	return reached
 }
 
 func (h *history) changesOf(g group) []*change {

@@ -47,12 +47,15 @@ func (f *Fleet) counted(what string) int {
 // witnessed waits until the history has a revision that a client was shown. If it never does, Run reports that.
 func (f *Fleet) witnessed(revision int64) bool {
 	load.Raise(&f.awaited, revision)
-	for pause := time.Millisecond; f.history.head.Load() < revision; pause = min(2*pause, 100*time.Millisecond) {
-		if load.Sleep(f.witnesses.Ctx, pause); f.witnesses.Ctx.Err() != nil {
-			return false
-		}
+	if f.history.head.Load() >= revision {
+		return true
 	}
-	return true
+	select {
+	case <-f.history.reaching(revision):
+		return true
+	case <-f.witnesses.Ctx.Done():
+		return false
+	}
 }
 
 // judgeContents gives the version that a server sent over HTTP.
