@@ -1,8 +1,8 @@
 # Where the time goes
 
-**Result.** On b2cd8188, 20,000 stock nodes were fresh after **22 and 28 s** at p99 when the caches had been away for 30 s, and half of them after 19 and 15. After 60 s away all informers of pods listed again, and it took 25 s.
-**The goal of 10 s is missed,** and the limit is about 3.5. What has gone is the cliff: 7cebea7a lost the pods' past in two storms of three, and then took 53 s. [With the replay side by side](#with-the-replay-side-by-side), none of three storms lost it.
-That replay still sets the time, because it sends all three kube-apiservers into a collection of garbage. [A dead machine](#a-dead-machine) stalls the fleet for 21 s.
+**Result.** On [0.8.0](#the-release), 20,000 stock nodes were fresh after **16 and 32 s** at p99 when the caches had been away for 30 s, and half of them after 14 and 15. With a power cut of etcd's leader it took 62 s.
+**The goal of 10 s is missed,** and the limit is about 3.5. **A cliff remains:** this outage is at the edge of what kube-apiserver remembers, and two storms on nearly the same code took 72 and 84 s.
+[A dead machine](#a-dead-machine) costs 10 to 22 s. Its stall of etcd's writes is kube-apiserver's doing. [An upgrade](#an-upgrade-of-kube-apiserver) interrupts nodes for 17 s.
 Every informer that was checked had the right contents. [What stands in the way](#what-stands-in-the-way) is near the end.
 
 ## The question for more machines
@@ -194,14 +194,12 @@ A cache, a kube-apiserver and etcd's leader were cut off together, without a wor
 | Informers that listed again, % | 0.09 | 0.03 |
 
 The balancer does its part. The trouble begins 10 to 13 s after the fault, which is when the surviving kube-apiservers give up their connections to the dead member. Writes then take up to 15 or 21 s.
-One member had 424 watchers that lagged at 15 s, among 500 where it had had 74. We did not find whose they were.
+One member had 424 watchers that lagged at 15 s, among 500 where it had had 74. [They were our writer's](#whose-watches-stall-etcd).
 On e7c83dfe all five caches also moved their feeds every 2 to 4 s, also to the dead member. On b2cd8188 they moved 13 times in all, and writes were quick again after 20 s.
 
 **Twice the earlier builds took minutes to recover.** After that cut was healed, we restarted all caches on 5cbf8092 just as a new fleet began to sync, and 1,827 nodes were not fresh after 190 s, which ended that run.
 And on e709cc4d a plain first sync took 161 s, while one member of etcd answered no probes and four caches were at their limit of 19,616 connections.
-b2cd8188's four first syncs took 49 to 98 s with the controllers. We repeated neither the heal nor a sick member on it.
-
-The upgrade of kube-apiserver did not run at this size. `compat/bench` can now play it between machines, but the sets' time went to the runs above.
+b2cd8188's four first syncs took 49 to 98 s with the controllers.
 
 ### Whose watches stall etcd
 
@@ -235,6 +233,9 @@ No survivor then has a watch at the dead member. Both columns have that interval
 
 In the first, the writer still had a backlog of 7 s at the fault, and the doomed cache had called itself sick and had almost no clients. In the second, 22 s is a second fault: another cache's link stalled for 2 s, and it sent its clients away.
 
+A third run, on 6557f457 and with only its own member, hit 25% of the nodes. They were first fresh after 3.8 and 5.9 s, and **all nodes after 8.5 and 9.7.** Writes took under a second from 2 to 50 s after the fault.
+Two nodes never counted as told, but they had every write before the cut was healed, so we think that the benchmark mistook their cache. That kept the run going, and after 114 s writes stalled for up to 16 s, which we did not trace.
+
 ### A machine's return
 
 Twice we healed the cut, and restarted all caches for 3 s while a new fleet synced, on 4e689641.
@@ -263,17 +264,67 @@ One run of `relabel-haproxy` on 69bbad51, with **300 writes of pods a second** i
 
 The pods move to the new build only when the last old process stops. One cache then listed them for 31 s, and found them equal. The others had the objects up to 15 s later. We did not trace the relists. 1.34 to 1.37 did not run at this size.
 
+## The release
+
+The load is the same, on 35 further machines. etcd has kubeadm's progress interval, and each kube-apiserver has only its own member, and `GOMEMLIMIT=30GiB`, since without a limit two ran out of memory. We did not count the limit again.
+b4555431 has the servers of 0.8.0. 51a85c79 also has [successors for silent replay watches](ended-watches.md), which were then taken back, and 4e689641 is from before those. Each storm had a new fleet, and all 300,004 informers ended with the right contents.
+
+| Seconds after the start: half, 90%, the last | b4555431 | Again | With a power cut | 4e689641 | 51a85c79 |
+| --- | --- | --- | --- | --- | --- |
+| Caches: the copy | 6.1, 11.9, 11.9 | 6.3, 19.9, 19.9 | 18.5, 23.8, 23.8 | 6.5, 13.2, 13.2 | 6.7, 35.8, 35.8 |
+| Caches that replayed the whole past | 2 | 1 | 3 or more | 1 | 5 |
+| Caches: the past | 16.6, 17.1, 17.1, and short at one | 13.6, 19.6, 19.6 | Short | 16.8, 17.6, 17.6, and short | Whole at one |
+| Caches: the pods' list, or the proof that they need none | 13.9, 30.2, 30.2 | 13.7, 22.6, 22.6 | 38.2, 73.5, 73.5 | 17.4, 19.6, 19.6 | 59.4, 78.5, 78.5 |
+| Nodes: handshakes | 5.6, 10.1, 14.2 | 6.0, 10.5, 13.7 | 5.8, 10.5, 15.7 | 5.8, 10.3, 15.3 | 5.6, 11.0, 16.4 |
+| Nodes: the watches that need no pods | 7.9, 10.5, 14.5 | 9.1, 10.9, 14.2 | 9.0, 27.3, 31.4 | 8.5, 11.9, 15.5 | 9.5, 11.7, 23.1 |
+| Nodes: rights to secrets and config maps | 9.1, 13.3, 13.6 | 9.9, 10.6, 15.1 | 20.3, 26.6, 30.2 | 9.1, 12.3, 15.0 | 9.3, 11.6, 21.8 |
+| Nodes: all watches open | 13.7, 31.1, 32.0 | 13.4, 14.0, 15.5 | 39.4, 58.9, 95.7 | 17.3, 21.2, 28.9 | 60.3, 81.0, 83.6 |
+| **Nodes: fresh** | **14.6, 31.7, 33.0** | **13.6, 14.6, 16.6** | **40.3, 59.0, 95.7** | **17.4, 21.3, 29.0** | **61.4, 82.4, 83.9** |
+| Their p99, and its ratio to the limit | 32.4; 9.3 | 15.8; 4.5 | 62.4; 18 | 24.6; 7.0 | 83.7; 24 |
+| Add-ons: fresh | 17.1, 32.2, 33.4 | 15.7, 17.0, 18.1 | 54.6, 59.1, 95.8 | 19.2, 21.3, 22.8 | 62.0, 82.6, 84.9 |
+| The last controller | 22.8 | 25.3 | 135.9 | 26.6 | 131.9 |
+| Informers of pods that listed again, % | 16 | 0.4 | 79 | 18 | 85 |
+| Objects that kube-apiserver copied, millions | 4.5 | 2.4 | 7.5 | 2.8 | 10.8 |
+| Writes: typical, p99, ms | 25, 360 | 18, 466 | 43, **6,242** | 56, 780 | 19, 241 |
+| An administrator's gets: the same | 90, 6,582, and one failed | 123, 2,178 | 88, 9,139, and some failed | 188, 6,468 | 69, 6,020 |
+| Lists of a namespace: the same | 1,963, 9,485 | 250, 12,003 | 1,250, 12,539, and some failed | 909, 12,695 | 602, 12,498 |
+| Held back by the hosts: of the caches' cores; of the nodes' | 8%; 16% | 11%; 15% | | 8%; 15% | 22%; 20% |
+
+The power failed 3 s after the start. The leader lost what it had not synced of its log, was started 5 s later, and answered after 80 to 90 s. A second member was 60,000 writes behind even before the cut. By its writes, that run is not valid.
+69bbad51, which also has those successors, took 71.7 s, with a write p99 of 3.3 s and one member's host holding back 65% of its cores. We cannot say whether the successors made those two storms worse.
+
+| b4555431's second storm, until 90% were fresh: share of all cores | Computing | Sending | On disk | Held by the host | Waiting | Each sent, MB/s | What they waited for |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| etcd | 42% | 10% | 4% | 5% | 39% | 89 | Requests |
+| kube-apiserver | 76% | 5% | 0% | 3% | 16% | 23 | Little: they were the busiest tier |
+| Caches | 50% | 12% | 0% | 11% | 27% | 39 | The replay, and then the one cache that had it |
+| Nodes | 37% | 8% | 0% | 15% | 40% | 3 | The caches |
+| Controllers | 13% | 3% | 0% | 13% | 72% | 0 | The caches |
+
+| That storm: a node's last informer waited, mean s | For a connection | For an answer | For its events | In pauses | Which it was |
+| --- | --- | --- | --- | --- | --- |
+| The first 90% | 4.4 | 7.0 | 0.7 | 0.6 | That of the pods, in 80% |
+| The last 10% | 4.8 | 8.4 | 1.5 | 0.7 | The same, two thirds at one cache |
+| The last 1% | 5.2 | 7.9 | 2.1 | 0.7 | 98% at that cache |
+
+**The last ones were last** because they waited for others. In the first storm all of the last 10% were at one cache. It got no answer in time from the cache that was replaying, replayed by itself 5 s later, and by then kube-apiserver had forgotten 20,000 revisions.
+
+**The cliff.** 30 s of writes and the caches' start are 97,000 changes, and kube-apiserver keeps 102,400. In 51a85c79's storm the pods were also 2.5 s late at the kill. The first cache read the missing part from etcd, and had it after 12 s.
+But 2 s earlier it had told the others that the past was lost, since they asked for a little more than any client needed. Four then replayed by themselves, and kept all kube-apiservers saturated for over 40 s. 0.8.0 still has that rule.
+
 ## What stands in the way
 
 | Obstacle | The measurement |
 | --- | --- |
-| **The replay costs kube-apiserver about 30 times its own size** | 2.7 million objects copied, and a collection of garbage on all three at once. It took 3.7, 7.7 and 11.4 s |
-| The past is handed on only once it is whole | 4.7 and 5.8 s from the end of the replay until half of the caches have it. With a quick replay it was 2.7 |
-| Handshakes | Seven for a node, and 90% have finished at 11 s. Nodes would not be fresh before that even with no past to wait for |
-| The copy is at two to three times its limit | 5.4 to 7.1 s against 2.5 |
-| After a longer outage, the one list | 15 s of the 25 |
+| **A cache that is refused the past, or gets no answer, replays it by itself** | With one replay, 16 and 25 s. With two, 32 s. With more, 62 to 84 |
+| **The replay costs kube-apiserver about 25 times its own size** | 2.4 million objects copied for one, in 4.8 s. The kube-apiservers had 16% of their cores left |
+| The past is handed on only once it is whole | 5 to 7 s from the end of the replay until the healthy caches have it |
+| Handshakes | Seven for a node, and 90% have finished at 10 s. Nodes would not be fresh before that even with no past to wait for |
+| The copy is at two to three times its limit | 6.1 to 6.3 s against 2.5 |
+| After a longer outage, the one list | 15 s of the 25, on b2cd8188 |
+| A watch of kube-apiserver that resumes far back disables a member of etcd | 200 writes a second in place of 5,500 |
 
-The first two would go if the past came from something that outlives the caches, or were shown without kube-apiserver. Even then the handshakes would miss the goal by a little, on these machines.
+The first three would go if the past came from something that outlives the caches, or were shown without kube-apiserver. Even then the handshakes would miss the goal by a little, on these machines.
 
 ## On one machine
 
