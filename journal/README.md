@@ -200,6 +200,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [last-check-of-0.7.0](last-check-of-0.7.0.md) | The same promises on the seventh release's final code, in every mode |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the seventh release's fixes cost in time and memory |
 | [figures-of-0.6.0](figures-of-0.6.0.md) | Every goal of the sixth release, met or missed, and a comparison with the first version |
+| [figures-of-0.8.0](figures-of-0.8.0.md) | Every goal of the eighth release, met, missed or not measured, and every run |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.5.0 and 0.6.0 cost |
 | [peer](peer.md) | How kube-apiserver and etcd were tuned for the comparison |
 | [missed-goals](missed-goals.md) | The speed goals not met, and what to try next |
