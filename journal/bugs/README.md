@@ -498,6 +498,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [A cache that starts just after the note was deleted erases an acceptance](starting_cache_erases_acceptance.md) (**open**)
 - [A cache that restarts while only the events' etcd is down refuses every caller with a certificate](events_outage_hangs_restarted_cache.md) (**open**)
 - [Draining a kube-apiserver behind a shared address made forwarded lists get 429 for a minute](drained_apiserver_refuses_forwarded_lists.md)
 - [Restarting a wrong cache makes a cache behind it report a rollback](cured_cache_raises_rollback_alarm.md) (**open**)
