@@ -1,0 +1,73 @@
+# The last check of 0.8.0
+
+A model who wrote none of the servers listed [the promises](../audit/PROMISES.md), and checked what clients sent and received while nodes failed under load, in every mode.
+The release's servers are those of commit b4555431.
+
+@@RESULT@@
+
+## What ran on which build
+
+A change to the replay in front of kube-apiserver was taken back while this check ran. So 22 scenarios of the long set and the small upgrades ran on 356ec668, which differs from b4555431 only in `crates/gateway`.
+Of those, only the last upgrade has a kube-apiserver, and it ran again. Everything else ran on b4555431. All seeds were 1. The programs were built once, and the commands of `audit/run long` and `scripts/upgrade` ran side by side on them,
+each in a network namespace of its own. The machine had 32 cores.
+
+## The long set
+
+Each scenario had three minutes of faults, and 316 keys. Up to 12 ran at once beside other tests, at a load average of up to 400.
+
+| Scenarios | Revisions | Writes acknowledged | Requests over HTTP in `edits` | Reads | Events | Bookmarks and progress | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 25 | 988,744 | 944,570 | 175,686 | 1,932,832 | 24,077,125 | 760,524 | 24 passed. `alone` failed a wrong check (3), and its record passes the mended one |
+
+They include 311,536 comparisons of stock informers' contents, 26,944 slices that edges joined, 54,018 versions compared with kube-apiserver's, and 10,003 reads during a ban.
+A member was suspended 10 times, a lone store restarted 26 times, and caches in front of kube-apiserver took objects or changes from each other. Every cache that read etcd kept its witness on disk.
+
+`scripts/upgrade 1d128150` passed. Its three recorded upgrades had 35,940 revisions, 76,634 reads and 854,920 events. Stock informers behind HAProxy came through the upgrades of all four kinds of installation with no relist, and no write failed.
+
+## At full size
+
+Each run had 400,000 pods, 8,000 agents and 12,204 watchers, and was offered 3,000 writes a second. The pods took 2 GB, or 0.6 GB with kube-apiserver. Faults went on for two minutes, or until the upgrade was done.
+Two runs shared the machine, on 14 and 18 cores. The members' data was on tmpfs, so a sync cost nothing.
+
+@@TABLE@@
+
+## What failed
+
+No failed run was repeated on the same build, and no load, limit or seed was changed after one.
+
+1. **In front of kube-apiserver, the fleet was not up within two minutes of the caches' first start,** for 8 of 12,204 watchers. The run went on, and broke no other promise.
+   kube-apiserver's own watch cache was 20,000 revisions behind etcd, by its log, while three new caches listed 400,000 pods and it took 3,000 changes a second.
+   A cache serves only versions that kube-apiserver has shown, so the caches waited for it for 64 to 95 s, and refused lists meanwhile. By then the audit's own witnesses lagged too (4), which may have delayed the last eight.
+   An earlier try, on 69bbad51 and about five cores, failed in the same way for 8,700 watchers, with kube-apiserver 42,000 revisions behind. **So this scenario has never passed at full size.** It passed three times at an eighth of it.
+@@MORE@@
+
+The checker itself was wrong or weak four times. Another model read each of the first three changes, and found it as strict.
+
+2. **`alone` failed on the first build,** with thousands of violations. Since 0.8.0 a lone store skips ahead and compacts at each restart, and the checker could not follow. It now reads what the store holds after a skip, and searches for the order of the sent writes that leads there.
+3. **That new check then failed two runs,** for an etcd watch that started exactly at the revision which the store had skipped to. That is lawful, and its events were right. Both records were judged again, and pass.
+4. **`fleet-edges` failed at full size on 69bbad51,** when the audit had 1.4 cores. Its witnesses fell 194,000 revisions behind. Two controllers were late, and 17 answers of 410 were called recent, though their positions were over 23 s old.
+   Ages now count from the acknowledgement. The lag had a second cause, found only in the last runs: thousands of readers polled for the witnesses, and so kept them behind. They now wait to be woken, which changes no rule.
+   The two runs that are marked above still polled. All their answers were judged, but their readers waited for up to 40 s, so they made few consistent reads during the faults.
+5. **The first run of `fleet-edits` passed although every write got 403,** since caches take no anonymous writes through a balancer unless they are told to. A refused good write now fails a run, as does a run with hardly any writes.
+
+## Earlier passes
+
+On 4e689641, the other 24 scenarios of the long set passed, as did `scripts/upgrade` and all fleets at an eighth of their size. On 69bbad51, `fleet` and `fleet-edits` passed at full size. Nine more runs with other seeds passed on that build and 6557f457.
+The very first try at full size was stopped, since it got about two cores. None of these found a bug in the servers.
+
+## Answers of 410 that were only logged
+
+A 410 costs a relist, and is never a gap. Only `fleet-edges` and `fleet-edits` judge its age at full size. These were looked at:
+
+- In front of etcd, most agents relisted after all of etcd and a cache had restarted together. [The manual](../docs/guarantees.md#after-a-restore-of-etcd) says so.
+- A starting cache that knows only one member of etcd takes that member's restart, after an election, for a restart of all. It notes that in etcd, so caches that start later refuse earlier revisions too. The manual asks for every member in `--upstream`.
+- With only the API, the clients of a cache that knows only one kube-apiserver relisted when that one restarted, as documented.
+
+## Not checked
+
+- Rollbacks and restores of etcd, and so whether the witness on disk catches one. The runs show only that it raises no false alarm.
+- Backups, restores, overrules, imports and exports. Power cuts that lose unsynced data, full disks and lost packets.
+- At full size: stock informers, protobuf, leases, compares, compaction by clients, rights, real syncs, and upgrades with edges or kube-apiserver.
+- With only the API: revocations, and revisions of several keys. In front of kube-apiserver: any kind but pods.
+- Any time, rate or bound on memory. [PROMISES.md](../audit/PROMISES.md) has every promise that the audit leaves out.
+- The recorded scenarios do not wholly cut caches off from etcd, because a cache also dials the addresses that the members advertise. Only the fleets close that way.
