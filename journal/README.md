@@ -198,6 +198,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [figures-of-0.4.0](figures-of-0.4.0.md) | The simulated fleets of the fourth release |
 | [figures-of-0.5.0](figures-of-0.5.0.md) | All that had been measured by the fifth release, with stock clients and on many machines |
 | [last-check-of-0.7.0](last-check-of-0.7.0.md) | The same promises on the seventh release's final code, in every mode |
+| [last-check-of-0.8.0](last-check-of-0.8.0.md) | The promises on the eighth release's final code, in every mode and at full size |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the seventh release's fixes cost in time and memory |
 | [figures-of-0.6.0](figures-of-0.6.0.md) | Every goal of the sixth release, met or missed, and a comparison with the first version |
 | [figures-of-0.8.0](figures-of-0.8.0.md) | Every goal of the eighth release, met, missed or not measured, and every run |
