@@ -79,6 +79,20 @@ A 410 costs a relist, and is never a gap. Only `fleet-edges` and `fleet-edits` j
   It fits two runs, among them 3,224 answers of 410 in `fleet-gateway`, after etcd's leader and all caches had been killed together. The manual asks for every member in `--upstream`.
 - With only the API, the clients of a cache that knows only one kube-apiserver relisted when that one restarted, as documented. The 12,696 answers at full size were not traced singly.
 
+## The bugs' scripts
+
+`bugs/run --all` ran once, at a load average of up to 480, and 1,002 of 1,008 were as expected. The program was replaced twice meanwhile: about 485 scripts ran on 6557f457, 226 on 356ec668, and the rest on b4555431.
+The six ran again on b4555431 when the machine was quieter. None of them had shown a loss or a wrong answer.
+
+| Script | At first | Again |
+| --- | --- | --- |
+| `starved_store_confirms_nothing` | Confirmed too few writes | The same, as with 0.7.0. [It is open again](bugs/starved_store_confirms_nothing.md) |
+| `unnamed_build_answers_forwarded_list` | One case held a port that the next needed | Passed, once that was mended |
+| `many_watched_kinds_starve_probes` | The machine was too busy to judge | Passed |
+| `paused_cache_never_catches_etcd` | Reads were refused for 100 s, as the known issues say of a starved etcd | Passed |
+| `sick_cache_keeps_clients` | Controllers' events took 2.6 s, where it allows 2 | Passed |
+| `one_reset_keeps_watch_moving` | No list came from memory for 56 s. This is not traced | Passed, as did eight runs on 356ec668 |
+
 ## Not checked
 
 - Rollbacks and restores of etcd, and so whether the witness on disk catches one. The runs show only that it raises no false alarm.

@@ -516,7 +516,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache stayed slow after its link had recovered](pace_never_recovers.md)
 - [A host that loses its processors paced its link down to nothing](stolen_host_paces_link_to_nothing.md)
 - [A watch that kube-apiserver never began to answer stayed with it](unanswered_watch_stays_forwarded.md)
-- [A store that was short of processor time confirmed no writes](starved_store_confirms_nothing.md)
+- [A store that was short of processor time confirmed no writes](starved_store_confirms_nothing.md) (**open**)
 - [A cache with a thin link to etcd changed member again and again](lag_on_etcd_feeds_itself.md)
 - [A cache that was short of processor time blamed the store](starved_cache_blames_store.md)
 - [A leader with a thin link went on leading](thin_leader_keeps_leading.md)

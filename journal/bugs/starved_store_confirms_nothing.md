@@ -1,6 +1,6 @@
 # A store that was short of processor time confirmed no writes
 
-Status: fixed.
+Status: open. The fix below helps, but not enough. On one machine, 0.8.0 confirmed 31%, 46%, 46%, 47% and 74% of its commits in five runs, and 0.7.0 confirmed 31%, 33% and 46%. The script asks for half.
 
 **Found by** model testers, twice, on machines that were overloaded.
 
