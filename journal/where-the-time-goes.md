@@ -293,6 +293,9 @@ b4555431 has the servers of 0.8.0. 51a85c79 also has [successors for silent repl
 The power failed 3 s after the start. The leader lost what it had not synced of its log, was started 5 s later, and answered after 80 to 90 s. A second member was 60,000 writes behind even before the cut. By its writes, that run is not valid.
 69bbad51, which also has those successors, took 71.7 s, with a write p99 of 3.3 s and one member's host holding back 65% of its cores. We cannot say whether the successors made those two storms worse.
 
+**0.7.0 ran once on the same machines,** with its own file for HAProxy. Half of the nodes were fresh after 95.7 s and 99% after **119.0,** and the last controller after 147.8. All informers of pods listed again, and all ended right.
+Its write p99 was 6.0 s, so that run is not valid either. Its first sync took 158 s, where b4555431's took 49 to 113.
+
 | b4555431's second storm, until 90% were fresh: share of all cores | Computing | Sending | On disk | Held by the host | Waiting | Each sent, MB/s | What they waited for |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | etcd | 42% | 10% | 4% | 5% | 39% | 89 | Requests |
