@@ -14,7 +14,7 @@ On a calm day the caches still cost more than they save, up to the 5,000 nodes t
 | B | f5200a51 | The peers, and the first version, d9b89de | 7, 82, 8, 20; and in d9b89de's 1, 4, 35 |
 | C | 7fa6ee46 | 0.7.0 | 65, 10, 2; and in 0.7.0's 9, 7, 0 |
 
-**No row on one machine ran on the released servers, b4555431.** f5200a51 and 7fa6ee46 have 63d93d1c, a change to the replay that was then taken back. It can bear on every row in front of kube-apiserver.
+**On one machine, only [`capped`](#the-released-servers) also ran on the released servers, b4555431.** f5200a51 and 7fa6ee46 have 63d93d1c, a change to the replay that was then taken back. It can bear on every row in front of kube-apiserver.
 The release also has some fixes that all three lack. The figures of memory are from 4e689641, on four cores of a busy machine.
 
 The README's plot has the median of `stock-all`. Where there were two runs, it has our worse one and the peer's better one.
@@ -36,9 +36,9 @@ A ratio is that of the medians, to 0.7.0. A figure marked † is from an earlier
 
 | The restart in front of Kubernetes | Goal | Measured | |
 | --- | --- | --- | --- |
-| `capped`: nodes; the controller | 0.35×; 0.5× | 0.44×; 0.68×, in two runs each | Missed |
-| Its caches' cores with no fault | 0.5× | 0.98× | Missed |
-| Its relists; write p99; an administrator's slowest list | None worse; the last within 1 s | None; 1.2×; 1.5 and 2.4 s | Met; missed; missed |
+| `capped`: nodes; the controller | 0.35×; 0.5× | 0.47×; 0.74× | Missed |
+| Its caches' cores with no fault | 0.5× | 1.00× | Missed |
+| Its relists; write p99; an administrator's slowest list | None worse; the last within 1 s | None; 1.9×; 2.8 s | Met; missed; missed |
 | `outage`: nodes; the controller | 0.5× each | 5.4 s; 9.7 s, in one run. 0.7.0 took [12.1 and 15.9](where-the-time-goes.md#on-one-machine) on another machine | Not shown |
 | `capped-slow` | 0.35× | | Not measured |
 | What etcd sends when six caches start | 1.2 copies | [1.01](read-once.md) †, and see `capped` below for three | Not measured on quiet cores |
@@ -78,7 +78,7 @@ A ratio is that of the medians, to 0.7.0. A figure marked † is from an earlier
 - In `stock`, more requests got no answer: 403 to 1,050 against 360 and 551. That count includes those that the kill cut off.
 - Events' p99 in `restarts` rose from 5.1 to 6.7 ms.
 - In two resumes of `10gb`, the caches took over 60 core-seconds in place of 14. The resume was no slower, and [0.6.0 showed the same](figures-of-0.6.0.md#worse-than-050).
-- The write p99 in `capped` was higher in both pairs, though by less than it differs between runs.
+- In `capped`, the write p99 was higher in four pairs of five, and [more renewals of leases failed](#the-released-servers).
 
 `stock-all` took 14.5 s where [0.6.0 took 11.9](figures-of-0.6.0.md#in-front-of-kubernetes) on another machine. kube-apiserver's own start explains about half of that.
 
@@ -178,6 +178,23 @@ No informer relisted in `capped`, `stock` or `outage`.
 | Flat out | 34,016, 34,655, 34,604 | 40,423, 41,119, 40,185 | 16,555, 16,309, 16,933 |
 | A crowd | 71,988, 71,052, 70,877 | 76,457, 76,982, 76,494 | 22,935, 22,434, 23,095 |
 | p99 at 3,300 a second, ms | 5.8, 5.5, 6.2 | 6.1, 4.8, 5.6 | 31.6, 16.2, 18.6 |
+
+## The released servers
+
+`capped` ran once more, on b4555431 in turn with 0.7.0, on a fourth such machine. The seeds were 1 to 3, and no informer relisted.
+
+| Each run | 0.7.0 | b4555431 | Ratio of the medians |
+| --- | --- | --- | --- |
+| Nodes, s | 17.7, 18.0, 18.1 | 7.5, 8.5, 9.0 | 0.47 |
+| The controller, s | 19.0, 16.2, 16.9 | 10.1, 12.5, 13.6 | 0.74 |
+| Copies that etcd sent | 3.80, 3.86, 3.82 | 1.31, 1.36, 1.37 | 0.36 |
+| Write p99, ms | 86, 83, 130 | 75, 259, 162 | **1.88** |
+| An administrator's slowest list, s | 1.8, 3.7, 2.0 | 1.4, 2.8, 5.9 | **1.38** |
+| Renewals of leases that failed | 45, 36, 83 | 91, 213, 85 | **2.02** |
+| The caches' cores with no fault | 3.25, 3.05, 2.95 | 3.08, 2.84, 3.05 | 1.00 |
+| The host held the machine back, core-seconds | 7, 8, 230 | 1,815, 88, 21 | |
+
+An informer's longest wait for a write was worse in every run too: 0.42 to 1.27 s at p99, against 0.13 to 0.33. None of these regressions is traced.
 
 ## Memory
 
