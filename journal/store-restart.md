@@ -18,7 +18,7 @@ counts.
 
 **Choice: the last** (`mvcc/src/snapshot/rebuild.rs`, 61e85ee). The format did not change.
 
-`cargo run --release -p tidemark-mvcc --example timings -- 400000 BYTES EVENTS`, chunks in memory:
+`cargo run --release -p tidemark-mvcc --example state_timings -- 400000 BYTES EVENTS`, chunks in memory:
 
 | 400,000 keys | Replay | Rebuild | Machine |
 |---|---|---|---|

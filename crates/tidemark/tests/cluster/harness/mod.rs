@@ -17,7 +17,7 @@ mod proxy;
 
 use std::time::Duration;
 
-pub use admission::wait_for_cores;
+pub use admission::{wait_for_cores, wait_for_free_cores};
 pub use cluster::{Builder, Cluster};
 pub use damage::*;
 pub use etcd::{Etcd, Watch, prefix_end};

@@ -94,6 +94,7 @@ async fn streams_over_the_limit_of_one_connection_wait_in_the_client() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lists_that_wait_their_turn_hold_no_copy_of_their_keys() {
+    crate::harness::wait_for_free_cores();
     let cluster = Cluster::start(1, 1).await;
     let cache = &cluster.caches[0];
     load_tiny_pods(&cluster.stores[0].etcd(), 180_000).await;

@@ -1,6 +1,6 @@
 //! Times applying, snapshotting, restoring and trimming, with no Raft, disk or network.
 //!
-//! `cargo run --release -p tidemark-mvcc --example timings -- KEYS VALUE_BYTES EVENTS`
+//! `cargo run --release -p tidemark-mvcc --example state_timings -- KEYS VALUE_BYTES EVENTS`
 
 use std::time::{Duration, Instant};
 
