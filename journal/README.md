@@ -23,7 +23,7 @@ broken promise and every client fresh again. Six runs of `tidemark bench` on 32 
 virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last controller 4.89 to
 7.82 s, peak memory 3.1 GB for each cache and 2.9 to 3.0 GB for each store.
 
-[Each bug](bugs/README.md) has an entry of its own.
+[Each bug](bugs/README.md) has an entry of its own, except the [open ones without a script](open-without-script.md).
 
 | Entry | Decision |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. The testers were models. [The scripts](../../bugs/README.md) show each on real processes.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. The testers were models. [The scripts](../../bugs/README.md) show each on real processes. Some open bugs [have no script yet](../open-without-script.md).
 
 ## Lost data
 
@@ -371,7 +371,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache that slept through two rollbacks of etcd resumes a watch from the history in between](paused_cache_resumes_across_two_rollbacks.md) (**open**)
 - [With only the API, a cache misses a restore of etcd if the objects that differed have been written again](later_write_hides_etcd_restore.md)
 - [With only the API, a watcher that changes caches during the comparison after a restore keeps a lost object](unchecked_event_hides_restore_from_watcher.md)
-- [An informer keeps the objects of a busy other etcd whose revision was a little ahead](resume_from_unnoted_revision_of_other_etcd.md) (**open**)
+- [An informer keeps the objects of a busy other etcd whose revision was a little ahead](resume_from_unnoted_revision_of_other_etcd.md)
 - [An informer keeps the old form if it listed at a late kube-apiserver that no cache has asked](resume_from_unreached_late_apiserver.md) (**open**)
 - [A forwarded informer keeps the old form if the only cache is killed within a second of a change to the CRD](killed_cache_leaves_floor_unraised.md)
 - [`collections move` takes a prefix that declares pods otherwise, and the pods vanish](move_changes_default_kind.md)
@@ -498,6 +498,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [A custom resource stays at a lagging kube-apiserver, though a healthy one is at hand](custom_kind_stays_at_lagging_apiserver.md) (**open**)
+- [While kube-apiserver's watch cache lags, every starting cache lists for itself](lagging_apiserver_makes_every_cache_list.md) (**open**)
+- [Every cache replays an outage's changes if only the margin is out of reach](lost_margin_makes_every_cache_replay.md) (**open**)
+- [A slow replay is made again by the other caches, which slows it further](slow_replay_is_made_again.md) (**open**)
+- [A slow streamed list never ends while other resources are written heavily](slow_state_begins_again_for_ever.md) (**open**)
+- [One later page at another cache makes etcd send the whole rest of the list](late_page_copies_rest_of_list.md) (**open**)
+- [A forwarded watch that kube-apiserver holds never returns to memory](held_forwarded_watch_never_returns.md) (**open**)
+- [A cache that cannot start a resource refuses its lists, and stays ready](unstarted_kind_passes_readyz.md) (**open**)
+- [A cache sends a slow list of a custom resource up to six times](slow_list_is_sent_six_times.md) (**open**)
+- [On Kubernetes 1.29, a resume after a long outage waits a minute, and then gets 410](older_apiserver_holds_far_resume.md) (**open**)
 - [A cache that starts just after the note was deleted erases an acceptance](starting_cache_erases_acceptance.md) (**open**)
 - [A cache that restarts while only the events' etcd is down refuses every caller with a certificate](events_outage_hangs_restarted_cache.md) (**open**)
 - [Draining a kube-apiserver behind a shared address made forwarded lists get 429 for a minute](drained_apiserver_refuses_forwarded_lists.md)
@@ -810,11 +820,19 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Needless "too old"
 
+- [A busy kube-apiserver is taken for one that has forgotten the past](busy_apiserver_counts_as_forgetful.md) (**open**)
+- [A slow access review turns a resume that memory could serve into a 410](slow_review_expires_resume.md) (**open**)
+- [A pause of kube-apiserver makes a restarted cache give up the past](pause_discards_pending_past.md) (**open**)
+- [After an upgrade, a slow or refused comparison counts as a difference](slow_comparison_makes_informers_relist.md) (**open**)
+- [The upgrade from Kubernetes 1.33 to 1.34 makes every kubelet relist](upgrade_relists_pods_that_do_not_differ.md) (**open**)
+- [One client's old resume makes a new cache refuse the past that its peer has](old_resume_hides_peers_past.md) (**open**)
+- [A cache that copies one which a compaction has overtaken cancels watches from the future](copy_of_overtaken_cache_cancels_future_watches.md) (**open**)
+- [With only the API, three dials that meet a restarted kube-apiserver make a cache refuse resumes for good](three_dials_expire_resumes.md) (**open**)
 - [An outage of etcd can make informers relist although kube-apiserver's build never changed](outage_records_unnamed_build.md) (**open**)
 - [After an election of etcd, a new connection hid that a member had kept running](new_connection_hides_survivor.md)
 - [With only the API, a resume from just before a kind's first change got 410](first_change_expires_resume.md)
 - [Where etcd's metrics are at another port, the upgrade from 0.7.0 expires a resume](upgrade_with_split_ports_expires_resume.md) (**open**)
-- [Beside a cache of 0.7.0, a restore without the bump makes resources wait for a second acceptance](old_cache_makes_resource_wait_after_restore.md)
+- [Beside a cache of 0.7.0, a restore without the bump makes resources wait for a second acceptance](old_cache_makes_resource_wait_after_restore.md) (**open**)
 - [A watch that left during a backlog ended at a large revision](leaving_watch_ends_at_large_revision.md)
 - [One failed read of a gap in etcd's past made later resumes "too old"](failed_gap_expires_later_resumes.md)
 - [After a restore, watches of events that lie in another etcd got 410 for good](restore_expires_events_of_other_etcd.md)
@@ -923,7 +941,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a restore of etcd, a cache that notices it late calls revisions of the new history too old](late_cache_expires_restored_revisions.md)
 - [When a renewed cache's old certificate expires, its quiet forwarded watches are cancelled as compacted](renewed_certificate_cancels_quiet_watch.md)
 - [With only the API, a later page of a custom kind gets 410 if kube-apiserver is slow for a moment](slow_review_expires_custom_page.md)
-- [A list that falls inside a transaction makes a cache say that the kind lies in another etcd](list_inside_revision_looks_elsewhere.md) (**open**)
+- [A list that falls inside a transaction makes a cache say that the kind lies in another etcd](list_inside_revision_looks_elsewhere.md)
 - [With only the API, resets about once a second give a busy kind's watchers 410](repeated_resets_expire_watchers.md)
 - [With only the API, a cache that is starting answers a later page with 410](starting_cache_expires_page.md)
 - [With only the API, a custom kind's later page gets 410 if it is requested as a table](table_page_of_custom_kind_expires.md)
@@ -937,6 +955,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Smaller
 
+- [Every cache replays an outage's changes if the resumes come before the next write](paused_writers_make_every_cache_replay.md) (**open**)
+- [A cache that has recovered still sends slow reads away](recovered_cache_sends_reads_away.md) (**open**)
+- [While no kube-apiserver is ready, real refusals become 429](once_ready_apiserver_hides_refusals.md) (**open**)
 - [A hopeless resume waits for its 410 until its cache has taken a peer's whole past](hopeless_resume_waits_for_peers_past.md) (**open**)
 - [A member that was added under another's second URL kept breaking that one's streams](second_url_steals_members_stream.md)
 - [An edge that had made room for a slice refused it anyway](edge_with_room_refuses_slice.md)

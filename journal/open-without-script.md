@@ -1,0 +1,308 @@
+# Open bugs without a script
+
+**None of these has a test yet,** so nothing notices if one gets worse or goes. Many are known only by reading, or from one large run.
+The [known issues](../README.md#known-issues) have a line for each. When one gets a script, it moves to [an entry of its own](bugs/README.md).
+
+## Lost data
+
+### One writer fills the table of leases
+
+- **It takes:** In front of etcd, a write that outlasts a lease's TTL, and one writer with 100,000 leases.
+- **What happens:** All writers share a cache's table of the leases that it has seen renewed. Once that is full, the others' leases end during the write, with their keys.
+  One attempt did not show it, since the table forgets a lease after 60 s.
+- **Recorded** in [long_write_ends_lease_from_etcd](bugs/long_write_ends_lease_from_etcd.md).
+- **Left to try:** Give each writer a share of the table.
+
+### A proxy makes a client write twice
+
+- **It takes:** An HTTP/2 proxy that answers the server's ping, and then refuses the stream.
+- **What happens:** gRPC's Go library sends the write again. It is applied twice, and could undo a later confirmed write.
+- **Recorded** in [proxy_makes_client_write_twice](bugs/proxy_makes_client_write_twice.md).
+- **Left to try:** Nothing is known.
+
+## Wrong answers
+
+### A wrong object spreads between caches
+
+- **It takes:** One cache in front of kube-apiserver that holds a wrong form of an object, or a wrong past.
+- **What happens:** It hands that to every cache that starts beside it, so a rolling restart never cures it. Nothing compares the forms afterwards. `--peers never` avoids it.
+- **Recorded** in [kinds-from-peers](kinds-from-peers.md).
+- **Left to try:** Check the forms later, as the stored bytes are.
+
+### Two builds select differently
+
+- **It takes:** An upgrade of kube-apiserver that changes what a selector matches. No such upgrade is known.
+- **What happens:** Versions that were replaced before the builds are compared are never looked at. So an informer could resume, and keep an object that only the old build selected.
+- **Recorded** in [upgrade-exemptions](upgrade-exemptions.md).
+- **Left to try:** Watch both builds throughout, and chain digests of their events.
+
+### A deleted CRD sends no deletions
+
+- **It takes:** With only the API, a CRD that is deleted just as its resource is first listed, or after the cache's watch has moved.
+- **What happens:** Its watchers may get no deletions.
+- **Recorded** in [stalled_revision_skips_rewritten_version](bugs/stalled_revision_skips_rewritten_version.md).
+- **Left to try:** Nothing is known.
+
+### A read just below a restore
+
+- **It takes:** A restore of etcd with the bump, and a read at one below the new revision.
+- **What happens:** A cache answers with the restored state, at a revision that no history issued. One later attempt to show it was refused.
+- **Recorded** in [cache_reads_below_first_revision](bugs/cache_reads_below_first_revision.md).
+- **Left to try:** Find out whether it still happens.
+
+### Part of a transaction is shown
+
+- **It takes:** A program that writes several objects to etcd in one transaction.
+- **What happens:** A forwarded list or watch can show only some, as kube-apiserver's own do. With only the API, so can a list from memory, if kube-apiserver stalls among them for a second on an idle etcd.
+- **Recorded** in [stalled_revision_skips_rewritten_version](bugs/stalled_revision_skips_rewritten_version.md).
+- **Left to try:** Nothing is known.
+
+### Objects of two forms during an upgrade
+
+- **It takes:** With only the API, kube-apiservers that differ in release, feature gates or conversion webhook.
+- **What happens:** A client that moves between caches holds objects of either form. So may a cache, for services and claims that were written meanwhile.
+- **Recorded** in [managed-kubernetes](../docs/managed-kubernetes.md#what-rests-on-kube-apiserver).
+- **Left to try:** Nothing is known.
+
+## Security
+
+### A former client of etcd can copy a cache
+
+- **It takes:** A client that has written an offer to etcd, as a starting cache does, and then loses its access to etcd.
+- **What happens:** An offer counts for 65 s. So by that rule, the client can take stored values from a cache for that long, secrets too.
+- **Recorded** in [offer_outlives_etcd_access](bugs/offer_outlives_etcd_access.md), [read-once](read-once.md).
+- **Left to try:** Nothing is recorded.
+
+### Anybody may name a client's address
+
+- **It takes:** The default of `--proxy-protocol-from`.
+- **What happens:** The named address goes into the audit log before the true one. It also decides which dials count as one node's, and so, by inference, which an overloaded cache closes.
+- **Recorded** in [flags](../docs/flags.md), [clients](../docs/clients.md).
+- **Left to try:** Trust only a named balancer by default.
+
+### Stalled handshakes hold up other nodes
+
+- **It takes:** Stalled TLS hellos from many addresses. They need no certificate.
+- **What happens:** They look like a slow link, so the cache takes fewer dials at once, and all other nodes wait. Strangers can also take three quarters of a server's connections, or make a cache give clients away.
+- **Recorded** in [one_address_fills_dial_window](bugs/one_address_fills_dial_window.md), [strangers_make_cache_shed](bugs/strangers_make_cache_shed.md).
+- **Left to try:** Nothing is known but a firewall.
+
+### A balancer ends TLS only at times
+
+- **It takes:** With only the API, a balancer that ends TLS for some connections, or begins to.
+- **What happens:** The cache serves through it until a check meets that: 4 s where one connection in three did, and about 1 s after a switch. It can miss a revocation meanwhile.
+- **Recorded** in [where-tls-ends](where-tls-ends.md).
+- **Left to try:** A check before every dial was rejected without being built.
+
+### A lease is renewed without the right
+
+- **It takes:** In front of etcd, a long write.
+- **What happens:** A writer that has just lost the right to a lease can renew it until the write ends. So can its granter when only others' keys are on it, and that proof is a hash of 24 bits in the id.
+- **Recorded** in [long_write_ends_lease_from_etcd](bugs/long_write_ends_lease_from_etcd.md), [slow_list_lets_any_writer_renew](bugs/slow_list_lets_any_writer_renew.md).
+- **Left to try:** Nothing is known.
+
+### A malformed certificate is accepted
+
+- **It takes:** A trusted CA that signs a malformed certificate.
+- **What happens:** It is accepted where Go refuses it, and the fuzzer excuses that.
+- **Recorded** in [malformed_certificate_read_in_part](bugs/malformed_certificate_read_in_part.md).
+- **Left to try:** A parser of our own.
+
+## Outages and memory
+
+### A long outage at peak
+
+- **It takes:** 20,000 nodes, 3,000 pod writes a second, and all caches away for 30 s.
+- **What happens:** The replay needs 97,000 of the 102,400 changes that kube-apiserver keeps. Nodes were fresh after 16 and 32 s, but on nearly the same code after 72 and 84 s, with 85% of the pods' informers relisting.
+  When etcd's leader also lost power, nodes took 62 s and controllers 136 s. A replaying cache that is short of processor time also lets its takers go just before it ends, and one replays everything again.
+  Two other causes have scripts: [a lost margin](bugs/lost_margin_makes_every_cache_replay.md) and [a slow replay](bugs/slow_replay_is_made_again.md).
+- **Recorded** in [where-the-time-goes](where-the-time-goes.md#the-release), [ended-watches](ended-watches.md).
+- **Left to try:** A past that outlives the caches, handing it on in stretches, and a sick cache that keeps its takers when it is nearly done.
+
+### kube-apiserver runs out of memory
+
+- **It takes:** 20,000 nodes and 400,000 pods.
+- **What happens:** Two kube-apiservers behind the caches ran out of memory at 32 GB, so later runs set `GOMEMLIMIT=30GiB`. The cause is not shown, but a replay makes them copy 25 times the size of the past.
+- **Recorded** in [where-the-time-goes](where-the-time-goes.md#the-release).
+- **Left to try:** Replay less, as for [a long outage](#a-long-outage-at-peak).
+
+### A machine of the control plane dies
+
+- **It takes:** One machine of three dies, or returns, under 20,000 nodes.
+- **What happens:** Nodes are stale for 10 to 22 s. If kube-apiservers name all members of etcd, its writes stall for up to 32 s. With only their own, they once stalled for 16 s, which is not traced.
+  A returning kube-apiserver's watch cut its member to 200 writes a second. At any size, custom resources, some services, a resource in its first 8 s, and caches that know only a balancer's address get no second watch, and stall for 13 s or more.
+- **Recorded** in [where-the-time-goes](where-the-time-goes.md#a-dead-machine), [lost-machines](lost-machines.md).
+- **Left to try:** Know the other kube-apiservers from the start. That was built, and taken back unmeasured.
+
+### A starved etcd stops all reads
+
+- **It takes:** An etcd that is short of processor time, and a cache that catches up after a pause.
+- **What happens:** That cache keeps etcd from answering probes. All caches refused reads for 21 s when etcd had a sixth of a core, and once for 100 s on a busy machine.
+- **Recorded** in [hopeless_watch_starves_probes](bugs/hopeless_watch_starves_probes.md), [last-check-of-0.8.0](last-check-of-0.8.0.md#the-bugs-scripts).
+- **Left to try:** Nothing is known.
+
+### A hung cache keeps its clients
+
+- **It takes:** A cache whose serving threads hang, or that freezes between a new check's dial and its first answer.
+- **What happens:** The balancer never cuts it, since other threads answer `/livez`. Its clients wait for their own pings, about 45 s. A cache of 0.7.0 with TLS is never cut either.
+- **Recorded** in [balancer_cuts_overloaded_cache](bugs/balancer_cuts_overloaded_cache.md), [silent-caches](silent-caches.md).
+- **Left to try:** Nothing is recorded.
+
+### Dials fail in a storm
+
+- **It takes:** A storm of dials, and a program that shares a node's address, or a balancer that does not number dials.
+- **What happens:** The program's dial takes 7 to 15 s, so a leader can lose its lease. Or the cache closes it as spare, and a write fails unsent.
+  With no numbers, 1,000 real nodes on one core of caches had not resumed after 96 s, which was not run again after the last fix.
+- **Recorded** in [dials-under-overload](dials-under-overload.md).
+- **Left to try:** Close spare dials in the balancer.
+
+### A cut-over's file has no usable server
+
+- **It takes:** `tidemark balancer reload` with a file in which a route has no usable server.
+- **What happens:** The command stops after 10 s, and closes nothing. But HAProxy has reloaded by then, so new connections fail until the operator acts.
+- **Recorded** in [cut_over_without_anonymous_cuts_fleet](bugs/cut_over_without_anonymous_cuts_fleet.md).
+- **Left to try:** Nothing is recorded.
+
+### Every known member is replaced
+
+- **It takes:** Every member that a cache knows is replaced while it is frozen or cut off.
+- **What happens:** It stays unready until it is restarted.
+- **Recorded** only here.
+- **Left to try:** Nothing is recorded.
+
+### Overloaded edges lose watches
+
+- **It takes:** A relist at an edge that has a slow link, or at edges and caches that are short of processor time.
+- **What happens:** The edge begins up to 1,024 copies, and later resets the clients that it moves. Five of six runs lost 42 to 548 watches, and 10,000 real nodes lost 624.
+  Overloaded edges had no proof for up to 80 s, and one relist never finished.
+- **Recorded** in [slow-link-in-relist](slow-link-in-relist.md), [shedding-in-storms](shedding-in-storms.md).
+- **Left to try:** Begin only as many copies as the link ends within seconds.
+
+### A burst of writes is reset
+
+- **It takes:** Over 192 MiB of writes at once on one connection.
+- **What happens:** By arithmetic, some streams are reset, and etcd's Go client repeats no write. etcd takes them.
+- **Recorded** in [burst_of_puts_is_refused](bugs/burst_of_puts_is_refused.md).
+- **Left to try:** Nothing is known. Closing the connection's window would hold up renewals.
+
+### Caches read etcd more than once
+
+- **It takes:** Large objects, no offers yet, or an etcd with users.
+- **What happens:** Four caches that start together read 1.7 to 2.1 copies in place of one. An etcd with users sends one for each.
+- **Recorded** in [read-once](read-once.md).
+- **Left to try:** For an etcd with users, equal names with a signature.
+
+### Memory is not returned
+
+- **It takes:** A minute of writes, or a soak with rude clients.
+- **What happens:** A member grew from 346 to 534 MiB, and a cache from 472 to 639, and neither shrank once the history was empty. Caches with 2 MB of data kept 220 to 300 MiB, where they began with 90.
+- **Recorded** in [ten-million](ten-million.md), [idle_cache_keeps_its_peak](bugs/idle_cache_keeps_its_peak.md).
+- **Left to try:** Move live values out of sparse pages.
+
+## Needless "too old" and dropped watches
+
+### A cache names one member of etcd
+
+- **It takes:** A cache that names one member of etcd, and a restart of both after an election.
+- **What happens:** By reading, it takes that for a restart of all of etcd, and notes it, so other caches refuse earlier revisions too. That fits 3,224 answers of 410 in one run.
+- **Recorded** in [last-check-of-0.8.0](last-check-of-0.8.0.md#answers-of-410-that-were-only-logged).
+- **Left to try:** Show it with a script.
+
+### A cut-over causes relists
+
+- **It takes:** Any step of a cut-over.
+- **What happens:** About one informer in 450 relists, since client-go does so if its watch was under a second old. Requests under way fail.
+- **Recorded** in [cutting-over](cutting-over.md).
+- **Left to try:** Nothing is known.
+
+### Forwarded etcd watches are cancelled
+
+- **It takes:** A member's clean stop. Or, by reading, two caches in a row, and the expiry of one's former certificate.
+- **What happens:** The quiet etcd watches that caches pass on end, and their resumes can be cancelled as compacted. At the expiry, Observe streams end too, and some waiters for a lock lose their place.
+- **Recorded** in [restart_cancels_quiet_etcd_watch](bugs/restart_cancels_quiet_etcd_watch.md), [renewed_certificate_drops_lock_waiter](bugs/renewed_certificate_drops_lock_waiter.md).
+- **Left to try:** Tell the store's own compaction from an operator's.
+
+### Needless 410 with only the API
+
+- **It takes:** With only the API, one of three things: resets that come faster than a list; a move of the cache's watch at the resource's last change, at a kube-apiserver that asks etcd for no progress; or a resume from the start of kube-apiserver's window, 100 changes later.
+- **What happens:** Watchers get 410. The second case is known only by reading.
+- **Recorded** in [repeated_resets_expire_watchers](bugs/repeated_resets_expire_watchers.md), [lagging_watch_cache_is_never_listed](bugs/lagging_watch_cache_is_never_listed.md), [first_change_expires_resume](bugs/first_change_expires_resume.md).
+- **Left to try:** Nothing is known.
+
+### Another etcd has the same revision
+
+- **It takes:** A resource in another etcd, which stands at the same revision as the cache's.
+- **What happens:** The resource counts as returned, and its watches get 410 until the cache looks again.
+- **Recorded** only here.
+- **Left to try:** Nothing is recorded.
+
+## Other faults
+
+### Lock calls share a lease
+
+- **It takes:** In front of etcd, Lock calls that share a lease and a name.
+- **What happens:** When one is cancelled, another can fail with "session is expired".
+- **Recorded** only here.
+- **Left to try:** Nothing is recorded.
+
+### A starting kube-apiserver's refusal is passed on
+
+- **It takes:** A cache with only a certificate, behind a balancer to kube-apiservers that are starting.
+- **What happens:** It can pass on a false 401, or an anonymous caller's 403. A caller with no right to `/readyz` may get 429 for a real refusal.
+- **Recorded** in [starting_apiserver_forbids_reads](bugs/starting_apiserver_forbids_reads.md).
+- **Left to try:** Nothing is known.
+
+### A refused flag has the wrong exit code
+
+- **It takes:** `--kubeconfig` with `--edge`, `--etcd-listen`, `--limits` or `--denied`.
+- **What happens:** The cache refuses the flag, but exits with 1, where the manual says 2.
+- **Recorded** only here.
+- **Left to try:** Report it as the other bad flags are.
+
+## Seen, and not traced
+
+### Leases ended on a starved machine
+
+- **It takes:** A debug build, at a load near 200.
+- **What happens:** `slow_follower_ends_many_leases` once lost 430 leases. The script could not then tell its own lateness from the store's. Mended, it passed five times at loads of 74 to 182, and twice gave no verdict.
+- **Recorded** in [starved_member_ends_leases](bugs/starved_member_ends_leases.md).
+- **Left to try:** Run it under load many times.
+
+### A watch skipped a version
+
+- **It takes:** With only the API, a load near 150.
+- **What happens:** `moved_watch_skips_rewritten_version` showed its fault once after the fix, and no log was kept. The script is suspected. It has since passed four times at such a load.
+- **Recorded** in [moved_watch_skips_rewritten_version](bugs/moved_watch_skips_rewritten_version.md).
+- **Left to try:** Repeat it under load, and keep the logs.
+
+### Informers differed from the record
+
+- **It takes:** Faults under 20,000 nodes.
+- **What happens:** With an earlier release, one informer of 300,000 still lacked a write after 90 s, which four later runs did not show.
+  Beside a sick member of etcd, about 150 nodes and the controllers held writes that the test's ledger lacked. Only six were looked up, and the run ended before its check.
+- **Recorded** in [kubernetes-at-full-size](kubernetes-at-full-size.md#the-earlier-runs), [where-the-time-goes](where-the-time-goes.md#a-machines-return).
+- **Left to try:** Repeat both through the check.
+
+### Clients stayed stale for minutes
+
+- **It takes:** Storms, or a machine's death or return, under 20,000 nodes.
+- **What happens:** After a machine's return, one node and all four controllers were not fresh after three minutes. On builds before 0.8.0, two controllers were not in two storms, and 1,827 nodes in another.
+  Two nodes never counted as told of their cache's death, for which the benchmark is suspected. In front of etcd, a controller had no list of 2 GB after two minutes, perhaps because of [its later pages](bugs/late_page_copies_rest_of_list.md).
+- **Recorded** in [where-the-time-goes](where-the-time-goes.md#a-machines-return), [last-check-of-0.8.0](last-check-of-0.8.0.md#what-failed).
+- **Left to try:** Repeat them with a record of single informers and pages.
+
+### Overloaded caches stood still
+
+- **It takes:** Overload. Each was seen once.
+- **What happens:** With only the API, a cache served no list from memory for 56 s after a reset. A cache of 0.7.0 in front of etcd stayed unready for 40 s.
+  A starved edge of an earlier release reached 5.5 GB on 40 MB of data.
+- **Recorded** in [last-check-of-0.8.0](last-check-of-0.8.0.md#the-bugs-scripts), [last-check-of-0.7.0](last-check-of-0.7.0.md), [edges-in-trouble](edges-in-trouble.md).
+- **Left to try:** Repeat them, and keep the logs.
+
+### Informers relisted for no known reason
+
+- **It takes:** Storms, a dead machine, or an upgrade of kube-apiserver, mostly at full size.
+- **What happens:** In single storms, 1.1 to 3.9% of the informers relisted although no cache logged a 410. In an upgrade, 5.3% of those of pods did, perhaps because of [a slow comparison](bugs/slow_comparison_makes_informers_relist.md).
+  With only the API, one run had 12,696 answers of 410. With earlier releases, edges gave three recent resumes 410 after a member had fetched a snapshot, and 6 to 11 of 20 controllers relisted after a restart with 10 GB of data.
+- **Recorded** in [ended-watches](ended-watches.md), [where-the-time-goes](where-the-time-goes.md#an-upgrade-of-kube-apiserver), [last-check-of-0.8.0](last-check-of-0.8.0.md#answers-of-410-that-were-only-logged), [last-check-of-0.7.0](last-check-of-0.7.0.md), [missed-goals](missed-goals.md).
+- **Left to try:** Judge the age of each 410 in every fleet.
