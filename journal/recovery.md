@@ -155,6 +155,31 @@ A member that was removed and added again under its name and URL takes the new i
 as an old disk of that id. My first version set the data aside and replayed the log from its start, into
 a state machine that was not empty. Seed 3180 showed every entry applied twice.
 
+### Growing past what old disks know
+
+"A member that is not forgetful holds it" counts by the old list. A change is committed by a majority of the voters before it, which is two of three. Once there are five voters, both of those may be
+forgetful, and then [all three disks agree on a list that has long been replaced](bugs/disks_from_suspension_lose_writes.md). What is needed is this: of the voters of each earlier list, more must know of a later list than may be forgetful today.
+
+| Option, each judged by reasoning | Verdict |
+|---|---|
+| Refuse a second suspension | Leaves growth from three members to five as it is |
+| Recovery waits for joining members | A suspension would no longer let the others restart, which is its purpose |
+| Every promotion waits for every voter | With two of five dead, the first replacement would never get its vote, although that is safe |
+| The leader remembers who has logged what | A new leader knows nothing of a dead voter, and would have to wait for it |
+| **The membership lists the voters that have yet to log a promotion that raised the majority** | Chosen |
+
+The allowance grows only with a promotion to an odd number of voters. That promotion waits until the list, `uninformed`, is empty. The leader strikes out each voter as it acknowledges, so the list normally lasts for one tick.
+Then all voters of the smaller lists know of a later one. A list whose majority is as large as today's needs no help, since that majority alone exceeds the allowance.
+
+That leaves lists whose voters can *all* be forgetful: two voters, in a cluster that has five by now.
+
+- If that list already has five members, as after an overrule, recovery can tell. Unless a voter is trusted, it waits until a majority of the members has answered, joining ones included. The price is that two survivors of five, if they crash together
+  before the rest are replaced or removed, need a third member, which may be empty. The same goes for the two that are left after three suspensions.
+- If it has fewer, the cluster has grown since. **No protocol can mend that,** short of forbidding growth. Two members that start from copies, and reach nobody else, see exactly what they would have seen after a power cut at the time of those copies,
+  when they had to serve. The same goes for disks of removed members. The manual says to delete such copies.
+
+0.8.0 ignores the new field and drops it, so the files keep format 7, and the rule holds once all members are upgraded.
+
 ## Two processes of one member
 
 The rules above take an earlier incarnation for dead. One that only hung can wake up, still trusted, and a member that

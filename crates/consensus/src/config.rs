@@ -51,9 +51,9 @@ pub struct Config {
     /// The protocol number that this member gives as its own. See
     /// [`Status::lowest_version`](crate::Status::lowest_version).
     pub version: u32,
-    /// Lets a lone store grow and a cluster shrink to one, as releases before 0.6.0 did. That can
-    /// lose writes, so no flag sets it. Tests turn it on to make the disks that those releases have
-    /// left behind. See journal/lone-stores.md.
+    /// Lets a lone store grow and a cluster shrink to one, as releases before 0.6.0 did, and lets
+    /// it grow without a voter's knowledge, as 0.8.0 did. That can lose writes, so no flag sets it.
+    /// Tests turn it on to make the states that those releases have left behind. See journal/lone-stores.md.
     pub resizes_freely: bool,
     /// Keeps a lone store from reporting [`Status::has_restarted_alone`](crate::Status::has_restarted_alone),
     /// so that it restarts with its history, as etcd does. On an old disk that gives wrong answers, so only

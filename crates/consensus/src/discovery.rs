@@ -90,12 +90,7 @@ fn decide(
         .members
         .iter()
         .find(|member| member.name == config.name);
-    let member = named.or_else(|| {
-        membership
-            .members
-            .iter()
-            .find(|member| member.name.is_empty() && member.url == *url)
-    });
+    let member = named.or_else(|| membership.member_at(&config.name, url));
     let member = member.ok_or_else(|| {
         format!(
             "the cluster has no member {} at {url}; add it first",

@@ -62,12 +62,28 @@ impl Membership {
             awaits_copies: false,
             id: history,
             ancestors: Vec::new(),
+            uninformed: Vec::new(),
             ..self
         }
     }
 
     pub fn member(&self, id: MemberId) -> Option<&MemberRecord> {
         self.members.iter().find(|member| member.id == id)
+    }
+
+    /// The member that a process is, given the id on its disk, its name and its URL.
+    ///
+    /// The id alone does not say. A member that is suspended, or otherwise removed and added again,
+    /// gets a new id that its disk lacks, and has no name until it returns. The URL must match, or a
+    /// retired machine could take its replacement's place.
+    pub fn identify(&self, id: MemberId, name: &str, url: &str) -> Option<&MemberRecord> {
+        self.member(id).or_else(|| self.member_at(name, url))
+    }
+
+    /// The member at `url`, unless it is known by another name.
+    pub fn member_at(&self, name: &str, url: &str) -> Option<&MemberRecord> {
+        let mut members = self.members.iter();
+        members.find(|member| member.url == url && ["", name].contains(&&*member.name))
     }
 
     /// A process of an earlier version is refused as that member.
@@ -96,6 +112,27 @@ impl Membership {
     pub fn intended_voters(&self) -> impl Iterator<Item = MemberId> {
         let intended = self.members.iter().filter(|it| it.role() != Role::Learner);
         intended.map(|member| member.id)
+    }
+
+    /// Gives a learner its vote.
+    pub fn promote(&mut self, id: MemberId) {
+        let (voters, majority) = (Vec::from_iter(self.voters()), self.majority());
+        let learner = self.members.iter_mut().find(|member| member.id == id);
+        learner.expect("it is a member").set_role(Role::Voter);
+        // This change can be committed without some of the voters, unless there are only one or two.
+        if self.majority() > majority && voters.len() > majority {
+            self.uninformed = voters;
+        }
+    }
+
+    /// The voters that must log this membership before there may be one more voter.
+    ///
+    /// Five voters allow for two old disks. Two of three can commit the promotion of a fourth, and if
+    /// both then go back to older disks, only the third can tell that the cluster has grown. The same
+    /// holds for each further odd number. `journal/recovery.md` has the argument.
+    pub fn awaited_before_promotion(&self) -> impl Iterator<Item = MemberId> {
+        let is_even = self.voters().count().is_multiple_of(2);
+        (self.voters()).filter(move |id| is_even && self.uninformed.contains(id))
     }
 
     /// Whether this is a lone store, and no cluster. Only one that was made before 0.6.0 has learners.

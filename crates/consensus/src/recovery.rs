@@ -181,11 +181,20 @@ impl Poll<'_> {
         let counts = |report: &&Report| {
             is_current(report) && knows_membership(report) && self.knows_generation(report)
         };
-        needed
-            .iter()
-            .copied()
-            .filter(|id| !self.reports.get(id).is_some_and(counts))
-            .collect()
+        let is_absent = |id: &MemberId| !self.reports.get(id).is_some_and(counts);
+        let mut absent = Vec::from_iter(needed.iter().copied().filter(is_absent));
+        // Joining members may have got their votes since. If no majority of all answers, and no voter
+        // is trusted, every one that answers could have an old disk.
+        let intended = membership.intended_voters().count();
+        let absent_joiners = Vec::from_iter(membership.joining().filter(is_absent));
+        let is_trusted = |id| self.reports.get(&id).is_some_and(|it| it.trusted);
+        if 2 * absent_joiners.len() >= intended
+            && membership.voters().count() > 1
+            && !membership.voters().any(is_trusted)
+        {
+            absent.extend(absent_joiners);
+        }
+        absent
     }
 
     /// Whether the sender has shut out this member's earlier processes, which may still be alive,

@@ -286,10 +286,15 @@ async fn suspend(Existing { member, cluster }: Existing) -> anyhow::Result<()> {
         asking.await.is_err(),
         "{member} is running, and would get its vote back at once; stop it first"
     );
-    members.remove(id).await?;
-    let finish = format!("{member} is removed; finish with `tidemark member add {name} {url}`");
-    let added = members.add(&Newcomer { name, url }, false).await;
-    print(&added.context(finish)?)?;
+    // Either step may take effect although it fails.
+    let finish = format!(
+        "if `tidemark member list` now lacks {url}, finish with `tidemark member add {name} {url}`"
+    );
+    let suspending = async {
+        members.remove(id).await?;
+        members.add(&Newcomer { name, url }, false).await
+    };
+    print(&suspending.await.context(finish)?)?;
     Ok(writeln!(
         stdout(),
         "Start {member} as before, with no older release than the others'. It votes again once it has caught up."

@@ -12,7 +12,7 @@ use crate::membership::random_id;
 use crate::node::ChangeReplier;
 use crate::recovery::Trust;
 use crate::wire::change::Body;
-use crate::wire::{Entry, Identity, MemberRecord, Membership, Role};
+use crate::wire::{Entry, Identity, MemberRecord, Membership};
 use crate::{ChangeError, Error, Fatal, MemberId, storage};
 
 /// How many removed members a membership remembers.
@@ -122,7 +122,12 @@ impl<R: Send + 'static> Engine<R> {
             peer.and_then(|peer| peer.report.as_ref())
                 .is_some_and(|report| report.saved_membership_index >= self.membership.index)
         };
-        if self.membership.voters().filter(has_saved).count() >= self.membership.majority() {
+        // A member that was frozen or restarted during its suspension hears of its removal first. It
+        // waits for the news that it was added again.
+        let is_informed = self.now >= self.awake_since + ELECTION_TICKS;
+        if is_informed
+            && self.membership.voters().filter(has_saved).count() >= self.membership.majority()
+        {
             self.exit = Some(Exit::Failed(Fatal::Removed));
         }
     }
@@ -237,6 +242,9 @@ impl<R: Send + 'static> Engine<R> {
     fn propose_membership(&mut self, mut membership: Membership) -> Membership {
         let index = self.raft.raft_log.last_index() + 1;
         membership.succeed(index, random_id(&mut self.random));
+        if self.shared.config.resizes_freely {
+            membership.uninformed.clear();
+        }
         self.changes.has_proposed = true;
         self.append(Entry::with_membership(&membership));
         membership
@@ -269,7 +277,7 @@ impl<R: Send + 'static> Engine<R> {
             });
         }
         if self.must_renew_membership() && self.may_change() {
-            self.propose_membership(self.membership.clone());
+            self.propose_membership(self.with_names(self.membership.clone()));
         }
         while !self.changes.queue.is_empty() && self.may_change() {
             let (change, replier) = self.changes.queue.pop_front().expect("checked above");
@@ -328,14 +336,16 @@ impl<R: Send + 'static> Engine<R> {
                 member
             }
             Body::Promote(id) => {
-                let member = &mut membership.members[place_of(id)?];
-                if member.votes() {
+                let place = place_of(id)?;
+                if membership.members[place].votes() {
                     return Err(ChangeError::NotLearner);
+                } else if let Some(reason) = self.explain_held_promotion() {
+                    return Err(ChangeError::Refused(reason));
                 } else if !self.may_vote(id) {
                     return Err(ChangeError::LearnerBehind);
                 }
-                member.set_role(Role::Voter);
-                member.clone()
+                membership.promote(id);
+                membership.members[place].clone()
             }
         };
         if !self.shared.config.resizes_freely {
@@ -369,7 +379,25 @@ impl<R: Send + 'static> Engine<R> {
             .voters()
             .any(|it| self.version_of(it) <= version)
             && self.keeps_up(learner)
-            && self.matched(learner) >= self.membership.index
+            && self.has_logged_membership(learner)
+            && (self.membership.awaited_before_promotion()).all(|it| self.has_logged_membership(it))
+    }
+
+    /// Why no learner can get its vote, if that is for a voter that is down.
+    pub(super) fn explain_held_promotion(&self) -> Option<String> {
+        let awaited = self.membership.awaited_before_promotion();
+        let down = Vec::from_iter(awaited.filter(|id| !self.is_healthy(*id)));
+        (!down.is_empty()).then(|| {
+            format!(
+                "waiting for {}, which missed the last promotion: with one more voter, old disks \
+                 could hide writes from it; start it, or run `tidemark member suspend` for it",
+                self.membership.names(down)
+            )
+        })
+    }
+
+    fn has_logged_membership(&self, id: MemberId) -> bool {
+        self.matched(id) >= self.membership.index
     }
 
     fn matched(&self, id: MemberId) -> u64 {
@@ -388,6 +416,22 @@ impl<R: Send + 'static> Engine<R> {
         membership
     }
 
+    /// Fills in the names of members that have started since they were added. After an overrule, the
+    /// leader itself can be one of them.
+    fn with_names(&self, mut membership: Membership) -> Membership {
+        let is_free = |name: &&String| self.membership.members.iter().all(|it| it.name != **name);
+        for member in &mut membership.members {
+            let name = match member.id == self.id {
+                true => Some(&self.shared.config.name),
+                false => self.live_report(member.id).map(|report| &report.name),
+            };
+            if let Some(name) = name.filter(|name| member.name.is_empty() && is_free(name)) {
+                member.name.clone_from(name);
+            }
+        }
+        membership
+    }
+
     /// Names and promotes members that have joined, and records the version that all have reached.
     pub(super) fn tick_members(&mut self) {
         self.tick_lone_store();
@@ -400,33 +444,15 @@ impl<R: Send + 'static> Engine<R> {
             return;
         }
         // A change that is under way voids a restarting voter's shutdown notice, and this one can wait.
-        let mut membership = match self.membership.voters().all(|id| self.is_healthy(id)) {
+        let membership = match self.membership.voters().all(|id| self.is_healthy(id)) {
             true => self.membership_with_reached_version(),
             false => self.membership.clone(),
         };
-        for member in membership
-            .members
-            .iter_mut()
-            .filter(|member| member.name.is_empty())
-        {
-            let name = self
-                .live_report(member.id)
-                .map(|report| report.name.clone());
-            member.name = name
-                .filter(|name| {
-                    self.membership
-                        .members
-                        .iter()
-                        .all(|other| other.name != *name)
-                })
-                .unwrap_or_default();
-        }
-        if let Some(member) = membership
-            .members
-            .iter_mut()
-            .find(|member| member.role() == Role::Joining && self.may_vote(member.id))
-        {
-            member.set_role(Role::Voter);
+        let mut membership = self.with_names(membership);
+        (membership.uninformed)
+            .retain(|id| self.membership.member(*id).is_some() && !self.has_logged_membership(*id));
+        if let Some(learner) = self.membership.joining().find(|id| self.may_vote(*id)) {
+            membership.promote(learner);
         }
         membership.awaits_copies &= !membership.has_enough_copies();
         if membership != self.membership {

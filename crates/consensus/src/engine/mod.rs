@@ -35,7 +35,7 @@ use raft::{Raft, StateRole};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::mpsc;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::sync::CancellationToken;
 
 use self::cached_log::CachedLog;
@@ -158,6 +158,9 @@ pub struct Engine<R: Send + 'static> {
     /// The number of ticks so far. However long this process stalls, that counts as one tick, so it
     /// does not mistake its own stall for silence from a peer.
     now: u64,
+    ticked_at: Instant,
+    /// The first tick since this process started, or last stalled for an election timeout.
+    awake_since: u64,
     /// `raft_log.applied` is the last entry handed to the applier.
     raft: Raft<CachedLog>,
     segments: Segments,
@@ -247,6 +250,8 @@ impl<R: Send + 'static> Engine<R> {
             incarnated_at: 0,
             generations: Generations::default(),
             now: 0,
+            ticked_at: Instant::now(),
+            awake_since: 0,
             raft: raft.expect("the settings are valid"),
             segments: loaded.log.segments.clone(),
             snapshots: Snapshots::new(&loaded),
@@ -410,6 +415,10 @@ impl<R: Send + 'static> Engine<R> {
 
     fn tick(&mut self) {
         self.now += 1;
+        let last_tick = std::mem::replace(&mut self.ticked_at, Instant::now());
+        if last_tick.elapsed() > self.shared.config.election_timeout {
+            self.awake_since = self.now;
+        }
         self.reports_due |= self.now.is_multiple_of(HEARTBEAT_TICKS);
         self.tick_peers();
         self.reconsider_trust();
@@ -480,6 +489,9 @@ impl<R: Send + 'static> Engine<R> {
                 "waiting for {} to copy the restored data; `tidemark member remove` takes out one that is gone",
                 self.membership.names(self.membership.joining())
             )),
+            _ if self.membership.joining().any(|id| id == self.id) => {
+                (self.explain_held_promotion()).map_or(Phase::CatchingUp, Phase::Waiting)
+            }
             _ => Phase::CatchingUp,
         }
     }

@@ -243,7 +243,9 @@ impl<R: Send + 'static> Engine<R> {
 
     fn has_member_named(&self, name: &str) -> bool {
         let mut members = self.membership.members.iter();
+        let listed = self.shared.config.members.get(name);
         members.any(|it| self.membership.names([it.id]) == name)
+            || listed.is_some_and(|url| self.membership.member_at(name, url).is_some())
     }
 
     /// Fails if the sender has a member's name and the data of an unrelated history. Such histories

@@ -11,7 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::link::Link;
 use super::{Engine, Exit, Restart};
-use crate::config::ELECTION_TICKS;
+use crate::config::{ELECTION_TICKS, SILENCE_TICKS};
 use crate::recovery::Trust;
 use crate::wire::{Frame, MemberRecord, Membership, Promises, Report, Subscription, frame};
 use crate::{Config, Fatal, MemberId};
@@ -20,6 +20,8 @@ pub struct Peer {
     pub url: String,
     /// The URL that its latest subscription gave as its own.
     own_url: Option<String>,
+    /// The tick of its latest subscription, whichever member that was meant for.
+    called_at: Option<u64>,
     /// Whether it is dialled where the command line has it, although a removed namesake was there.
     /// This flips when it is silent at one of the two URLs, and gives the other as its own.
     has_moved: bool,
@@ -62,6 +64,19 @@ pub struct ShutdownNotice {
 impl Peer {
     fn incarnation(&self) -> Option<u64> {
         self.report.as_ref().map(|report| report.incarnation)
+    }
+
+    /// Whether `incarnation` has been heard, or has a stream from this member.
+    fn knows(&self, incarnation: u64) -> bool {
+        let mut streams = self.outbox.iter().chain(&self.claimant);
+        self.incarnation() == Some(incarnation) || streams.any(|(it, _)| *it == incarnation)
+    }
+
+    /// Whether it has a stream from this member, or has asked for one within the time that a dial may
+    /// take. If it knows this member by another id, the two can meet only through the call back.
+    fn is_calling(&self, now: u64) -> bool {
+        self.called_at.is_some_and(|at| now <= at + SILENCE_TICKS)
+            || (self.outbox.as_ref()).is_some_and(|(_, outbox)| !outbox.is_closed())
     }
 
     fn version(&self) -> u32 {
@@ -136,6 +151,7 @@ impl<R: Send + 'static> Engine<R> {
                 link_number,
                 _link,
                 own_url: None,
+                called_at: None,
                 has_moved: false,
                 outbox: None,
                 claimant: None,
@@ -166,25 +182,29 @@ impl<R: Send + 'static> Engine<R> {
         if id == self.id {
             return;
         }
+        // Such a caller knows this member by another id, or has another member's URL wrong. It hangs up
+        // and calls again at every tick, so it must disturb neither its real stream nor our link to it.
+        let means_another = meant.is_some_and(|it| it != self.id);
+        let is_listed = self.membership.member(id).is_some();
         match self.peers.get(&id) {
             // This member's membership, or the caller's, is out of date. Their reports will settle it.
             None => self.link(id, url.clone()),
-            Some(peer) => {
-                let [subscriber, claimant] =
-                    [&peer.outbox, &peer.claimant].map(|stream| Some(stream.as_ref()?.0));
-                if ![subscriber, claimant, peer.incarnation()].contains(&Some(incarnation)) {
-                    // It has restarted, and our stream from it may be half-open.
-                    self.link(id, peer.url.clone());
-                }
+            // It has restarted, and our stream from it may be half-open.
+            Some(peer) if !means_another && !peer.knows(incarnation) => {
+                self.link(id, if is_listed { &peer.url } else { &url }.clone());
             }
+            Some(_) => {}
         }
         drop(outbox.try_send(Frame {
             body: Some(frame::Body::Report(self.report().into())),
         }));
         let peer = self.peers.get_mut(&id).expect("linked above");
+        // A link to an address that the caller has left is allowed to lapse.
+        if peer.url == url {
+            peer.called_at = Some(self.now);
+        }
         peer.own_url = Some(url);
-        // Another member's URL leads here. The caller will hang up, so its real stream must stay.
-        if meant.is_some_and(|it| it != self.id) {
+        if means_another {
             return;
         }
         if peer.current_outbox().is_some() && peer.incarnation() != Some(incarnation) {
@@ -241,10 +261,7 @@ impl<R: Send + 'static> Engine<R> {
             self.membership.member(*id).is_some()
                 // A stray or a fork must stay stopped when the cluster is merely cut off.
                 || peer.objection.is_some()
-                || peer
-                    .outbox
-                    .as_ref()
-                    .is_some_and(|(_, outbox)| !outbox.is_closed())
+                || peer.is_calling(self.now)
         };
         self.peers.retain(is_wanted);
         let mut has_one_moved = false;
@@ -511,16 +528,13 @@ impl<R: Send + 'static> Engine<R> {
     /// This member's id under `membership`: a new one, if it was removed and added again.
     pub(super) fn own_id_in(&self, membership: &Membership) -> Option<MemberId> {
         let Config { name, members, .. } = &self.shared.config;
-        // The URL must match too, or a retired machine could take its replacement's place.
-        let is_ours = |member: &&MemberRecord| {
-            member.url == members[name] && ["", name].contains(&&*member.name)
-        };
-        let member = membership.member(self.id);
-        Some(
-            member
-                .or_else(|| membership.members.iter().find(is_ours))?
-                .id,
-        )
+        Some(membership.identify(self.id, name, &members[name])?.id)
+    }
+
+    /// Whether the peer that has just sent `report` is a member, under that id or a new one.
+    pub(super) fn is_from_member(&self, report: &Report) -> bool {
+        let url = &self.peers[&report.id].url;
+        (self.membership.identify(report.id, &report.name, url)).is_some()
     }
 
     /// Acts on a committed membership that lacks this member's id.

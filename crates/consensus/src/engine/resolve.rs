@@ -28,7 +28,7 @@ impl<R: Send + 'static> Engine<R> {
         self.membership.history != 0
             && theirs.is_related(&self.membership)
             && (report.trusted
-                || self.membership.member(report.id).is_some()
+                || self.is_from_member(report)
                 || self.orders.join == Some(theirs.history))
     }
 

@@ -71,7 +71,7 @@ impl<R: Send + 'static> Engine<R> {
             && ours.members.len() == 1
             && ours.superseded.is_empty()
             && ours.index < RESTORED_POSITION.index
-            && theirs.member(self.id).is_some()
+            && self.own_id_in(theirs).is_some()
     }
 
     /// A fork begins with one voter on an old disk, so the side with more voters is the cluster.

@@ -85,7 +85,7 @@ async fn a_removed_member_is_not_elected_with_a_forgotten_vote() {
 /// A learner can recover, and be promoted, without the witness of its shutdown notice hearing of it.
 #[tokio::test(start_paused = true)]
 async fn a_shutdown_notice_as_a_learner_does_not_vouch_for_a_later_voter() {
-    let mut cluster = Cluster::start(3, 1).await;
+    let mut cluster = Cluster::start_resizable(3, 1).await;
     let (witness, first, second) = cluster.roles().await;
     let (forgetful, lagging) = (cluster.prepare_member(4), cluster.prepare_member(5));
     let node = cluster.node(first);
@@ -240,7 +240,7 @@ async fn a_member_added_again_after_an_overrule_starts_from_its_old_disk() {
 /// The shutdown notice is held up in the network while two more voters make its witness dispensable.
 #[tokio::test(start_paused = true)]
 async fn a_shutdown_notice_that_arrives_after_a_change_of_members_is_void() {
-    let mut cluster = Cluster::start(3, 1).await;
+    let mut cluster = Cluster::start_resizable(3, 1).await;
     let (witness, forgetful, other) = cluster.roles().await;
     let learners = [cluster.prepare_member(4), cluster.prepare_member(5)];
     let node = cluster.node(witness);

@@ -25,4 +25,5 @@ mod reserves;
 mod resolving;
 mod sickness;
 mod slow_links;
+mod suspensions;
 mod versions;

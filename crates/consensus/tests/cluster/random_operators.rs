@@ -2,6 +2,8 @@
 //! disks or rolls them back, and overrules and chooses between histories at any moment.
 //! `OPERATOR_SEEDS=17..18` replays one seed; a wider range runs more.
 
+mod maintenance;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -499,8 +501,12 @@ async fn run_harmless_operator(seed: u64) {
 }
 
 fn check_seeds(run: impl AsyncFn(u64) + Copy + std::panic::RefUnwindSafe) {
+    check_seeds_among("0..40", run);
+}
+
+fn check_seeds_among(default: &str, run: impl AsyncFn(u64) + Copy + std::panic::RefUnwindSafe) {
     let fails = |seed: &u64| std::panic::catch_unwind(|| simulate(*seed, run)).is_err();
-    let failed: Vec<_> = seeds("OPERATOR_SEEDS", "0..40").filter(fails).collect();
+    let failed: Vec<_> = seeds("OPERATOR_SEEDS", default).filter(fails).collect();
     assert!(failed.is_empty(), "failed seeds: {failed:?}");
 }
 

@@ -229,6 +229,29 @@ impl Cluster {
         self.until(&format!("member {member} serves"), serves).await;
     }
 
+    /// Removes the stopped `member`, and adds one with no name at the URL of `successor`, as
+    /// `tidemark member replace` does.
+    pub async fn replace(&self, member: usize, successor: usize) {
+        let leader = self.settle().await;
+        let (node, members) = (self.node(leader), self.status(leader).members);
+        let id = members.iter().find(|it| it.url == url(member)).unwrap().id;
+        node.remove_member(id).await.unwrap();
+        let added = node.add_member(String::new(), url(successor), false);
+        added.await.unwrap();
+    }
+
+    /// Stops `member`, and does what `tidemark member suspend` does.
+    pub async fn suspend(&mut self, member: usize) {
+        self.terminate(member).await.unwrap();
+        self.replace(member, member).await;
+    }
+
+    /// How many voters `member` lists.
+    pub fn voters(&self, member: usize) -> usize {
+        let members = self.status(member).members;
+        members.iter().filter(|it| !it.is_learner).count()
+    }
+
     pub async fn lead(&self, member: usize, among: &[usize]) {
         let leader = || among.iter().find(|it| self.status(**it).is_leader());
         self.until("one leads", || leader().is_some()).await;

@@ -32,6 +32,8 @@ struct Inner {
     rates: Mutex<BTreeMap<Option<usize>, usize>>,
     /// The same, from a machine.
     sending_rates: Mutex<BTreeMap<usize, usize>>,
+    /// How much longer each of a machine's dials takes, as with a slow lookup or a distant peer.
+    dial_delays: Mutex<BTreeMap<usize, Duration>>,
     /// The chance that a message is held up for tens of milliseconds.
     hiccups: Mutex<f64>,
     random: Mutex<StdRng>,
@@ -50,6 +52,7 @@ impl Network {
             rates: Mutex::default(),
             sending_rates: Mutex::default(),
             redirects: Mutex::default(),
+            dial_delays: Mutex::default(),
             hiccups: Mutex::new(0.01),
             random,
         }))
@@ -75,6 +78,10 @@ impl Network {
 
     pub fn limit_from(&self, machine: usize, bytes_per_second: usize) {
         (self.0.sending_rates.lock()).insert(machine, bytes_per_second);
+    }
+
+    pub fn delay_dials(&self, machine: usize, delay: Duration) {
+        self.0.dial_delays.lock().insert(machine, delay);
     }
 
     pub fn stop_hiccups(&self) {
@@ -134,6 +141,10 @@ impl Network {
             .get(&(from, to))
             .copied()
             .unwrap_or(to);
+        let delay = self.0.dial_delays.lock().get(&from).copied();
+        if let Some(delay) = delay {
+            tokio::time::sleep(delay).await;
+        }
         self.travel(from, to).await;
         self.travel(to, from).await;
         let ((client, near), (server, far)) = (
