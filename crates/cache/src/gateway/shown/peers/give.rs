@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use axum::body::Body;
 use futures::{StreamExt, stream};
 use http::{HeaderMap, Response};
-use tidemark_history::{KeyRange, Revision};
+use tidemark_history::{KeyRange, KnownBases, Revision};
 use tidemark_kube::Expiry;
 use tidemark_mirror::source::Age;
 use tidemark_mirror::{Event, Snapshot, View};
@@ -42,6 +42,9 @@ pub async fn give(
         part,
         known_bases,
     } = wire::from_headers(question)?;
+    let part = part.checked(&shown.mirror.validity(), *shown.defined_at.lock())?;
+    // Frames are shared by this number, so it must not have more values than meanings.
+    let known_bases = u32::from(KnownBases::from(known_bases));
     if !is_at_hand(&shown, part) {
         ensure!(waits, "the cache does not have that");
         let longest = match part {
@@ -190,6 +193,8 @@ fn is_all_for_now(reach: &Reach, wanted: i64, through: i64) -> bool {
 async fn get(shown: &Shown, form: &str, part: Part) -> anyhow::Result<()> {
     view_from(shown, Revision(0)).await?;
     check_form(shown, form)?;
+    // Only a history that has begun knows since when the kind has had its definition.
+    let part = part.checked(&shown.mirror.validity(), *shown.defined_at.lock())?;
     let Part::Past {
         wanted, through, ..
     } = part

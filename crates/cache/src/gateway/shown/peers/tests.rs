@@ -6,11 +6,12 @@ use futures::StreamExt;
 use futures::future::join_all;
 use tidemark_history::{KnownBases, Revision, Snapshot};
 use tidemark_mirror::Record;
+use tidemark_replica::{Validity, Verdict};
 
 use super::super::matcher::Matcher;
 use super::super::past::Past;
 use super::super::tests::Cluster;
-use super::wire::{self, Change};
+use super::wire::{self, Change, Part};
 use super::{SharedFrames, give, past_of, state_of};
 
 fn sent(cluster: &Cluster, changes: &[Change]) -> anyhow::Result<Vec<Change>> {
@@ -54,6 +55,32 @@ fn a_past_from_a_peer_is_exact_and_needs_no_fetch() {
         assert_eq!(cluster.fetch_all(&mut taker), [""; 0]);
         assert_eq!(taker.draft().floor, Revision(expected_floor));
         cluster.check(&taker);
+    }
+}
+
+#[test]
+fn a_past_is_fetched_only_from_a_revision_at_which_a_client_could_resume() {
+    let fetched_from = |wanted, through, verdict, defined_at| {
+        let part = Part::Past {
+            margin: wanted,
+            wanted,
+            through,
+            max_bytes: usize::MAX,
+        };
+        let validity = Validity {
+            verdict,
+            ..Validity::default()
+        };
+        match part.checked(&validity, Revision(defined_at)) {
+            Ok(Part::Past { wanted, .. }) => Some(wanted),
+            _ => None,
+        }
+    };
+    assert_eq!(fetched_from(1, 20, Verdict::Trusted, 0), Some(1));
+    assert_eq!(fetched_from(1, 20, Verdict::Trusted, 10), Some(9));
+    assert_eq!(fetched_from(1, 20, Verdict::Reused, 0), None);
+    for wanted in [i64::MIN, -1, 0, 20, i64::MAX] {
+        assert_eq!(fetched_from(wanted, 20, Verdict::Trusted, 0), None);
     }
 }
 

@@ -10,7 +10,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use bytes::{BufMut, Bytes};
 use http::{HeaderMap, HeaderValue};
 use serde::de::DeserializeOwned;
@@ -20,7 +20,7 @@ use tidemark_kube::{Collection, decode};
 use tidemark_kv::block::{self, Entry, take_counted, take_number};
 use tidemark_kv::packed;
 use tidemark_mirror::Record;
-use tidemark_replica::Provenance;
+use tidemark_replica::{Provenance, Validity};
 use xxhash_rust::xxh3::Xxh3;
 
 const HEADER: &str = "tidemark-shown";
@@ -59,6 +59,25 @@ pub enum Part {
     },
     /// The objects that are shown otherwise than they are stored, at a revision after the request.
     State,
+}
+
+impl Part {
+    /// Any reader of a kind may ask, and what is fetched for it is served to all others. So a past is
+    /// wanted only from a revision at which a client could resume, and not from before `defined_at`.
+    pub fn checked(mut self, validity: &Validity, defined_at: Revision) -> anyhow::Result<Self> {
+        if let Self::Past {
+            wanted, through, ..
+        } = &mut self
+        {
+            ensure!(*wanted >= 1, "no past begins after revision {wanted}");
+            *wanted = (validity.check(Revision(*wanted).max(defined_at - 1)))
+                .map_err(|why| anyhow!("revision {wanted} is refused: {}", why.explanation()))?
+                .get()
+                .0;
+            ensure!(wanted < through, "the cache does not reach so far back");
+        }
+        Ok(self)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
