@@ -24,14 +24,9 @@ pub struct Options {
     /// balancer [default: the URL that the client used]
     #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = tidemark_net::parse_url, requires = "etcd_listen")]
     pub etcd_advertise_urls: Vec<String>,
-    /// Balancers that may name each client of --listen by the proxy protocol. The name tells which
-    /// connections come from one node, and is logged before the balancer's address, so by default anybody may
-    #[arg(
-        long,
-        value_name = "IP[/BITS],..",
-        value_delimiter = ',',
-        default_value = "0.0.0.0/0,::/0"
-    )]
+    /// The only balancers that may name each client of --listen by the proxy protocol. That name is
+    /// logged and forwarded. Without this flag anybody may send one, and it only paces the sender's own dials
+    #[arg(long, value_name = "IP[/BITS],..", value_delimiter = ',')]
     pub proxy_protocol_from: Vec<tidemark_net::Network>,
     /// The least time over which a stopping cache sends its clients away. One that knows of other
     /// caches takes up to 10s anyway

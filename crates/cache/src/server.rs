@@ -77,7 +77,11 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     let clients = Clients::new(options.limits.clone())?;
     // Before anything slow: a client that is held is served sooner than one that is refused.
     let mut listener = security.bind(options.listen.as_str())?;
-    listener.balancers = options.proxy_protocol_from.clone();
+    listener.trusts_balancers = !options.proxy_protocol_from.is_empty();
+    listener.balancers = match listener.trusts_balancers {
+        true => options.proxy_protocol_from.clone(),
+        false => tidemark_net::Network::everywhere(),
+    };
     if options.gateway.is_on() {
         listener = listener.open_to_all();
         listener.limits = Limits::KUBE_APISERVER;

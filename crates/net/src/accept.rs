@@ -36,6 +36,8 @@ pub struct Listener {
     pub limits: Limits,
     /// Who may begin a connection with a header of the proxy protocol.
     pub balancers: Vec<Network>,
+    /// Whether services learn the client that such a header names. Otherwise the name only paces dials.
+    pub trusts_balancers: bool,
     /// A handle on the connections that this port will have.
     pub steering: Steering,
 }
@@ -114,6 +116,7 @@ impl Listener {
             is_insecure,
             limits: Limits::OWN,
             balancers: Vec::new(),
+            trusts_balancers: false,
             steering: Steering::default(),
         })
     }

@@ -24,7 +24,7 @@ pub struct Peer {
     pub certificate: Option<Arc<Chain>>,
     /// Where it connected from.
     pub address: SocketAddr,
-    /// The client that a balancer at `address` has named by the proxy protocol. Nothing has verified it.
+    /// The client that a trusted balancer at `address` has named by the proxy protocol.
     pub proxied_from: Option<std::net::IpAddr>,
     /// The connection that carried the request.
     pub connection: Connection,
@@ -47,13 +47,10 @@ impl Peer {
         }
     }
 
-    /// The addresses that its connection has come by, ending with the only one that is verified.
+    /// The addresses that its connection has come by. A client on its balancer's machine has one twice.
     pub fn route(&self) -> impl Iterator<Item = std::net::IpAddr> {
         let own = self.address.ip().to_canonical();
-        self.proxied_from
-            .filter(|it| *it != own)
-            .into_iter()
-            .chain([own])
+        self.proxied_from.into_iter().chain([own])
     }
 
     /// The same peer, with the handle of one of its requests.

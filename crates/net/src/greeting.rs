@@ -25,6 +25,7 @@ pub(crate) struct Greeter {
     /// See [`Listener::open_to_all`](crate::Listener::open_to_all).
     pub is_open: bool,
     pub balancers: Vec<Network>,
+    pub trusts_balancers: bool,
     pub dials: Arc<Dials>,
     pub window: Window,
 }
@@ -66,7 +67,7 @@ impl Greeter {
             }
             let speaking = Speaking::wait(Box::new(socket)).await?;
             let client = Client {
-                proxied_from: opening.origin.client,
+                proxied_from: opening.origin.client.filter(|_| self.trusts_balancers),
                 ..Client::on_plain_port()
             };
             return Ok(Some((speaking, client)));
@@ -94,7 +95,7 @@ impl Greeter {
             // Boxed, because most dials of a storm never get here.
             let shaking = Box::pin(port.shake_hands(socket, address, ticket));
             let (speaking, mut client) = port.unless_in_the_way(is_over_limit, shaking).await??;
-            client.proxied_from = origin.client;
+            client.proxied_from = origin.client.filter(|_| port.trusts_balancers);
             Ok(Some((speaking, client)))
         })
         .await

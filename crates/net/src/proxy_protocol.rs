@@ -1,7 +1,7 @@
 //! The header by which a balancer names a connection's client, in version 1 or 2 of the proxy protocol.
 //!
-//! The name only groups [dials](crate::dials), and only among those of one sender. It never reaches a
-//! service, so no right can rest on it.
+//! The name groups [dials](crate::dials), and only among those of one sender. A service learns it only
+//! from a [trusted](crate::Listener::trusts_balancers) balancer, for its logs. No right rests on it.
 
 use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
@@ -29,6 +29,14 @@ impl FromStr for Network {
 }
 
 impl Network {
+    /// The two networks that hold every address.
+    pub fn everywhere() -> Vec<Self> {
+        vec![
+            Self(IpNet::V4(Default::default())),
+            Self(IpNet::V6(Default::default())),
+        ]
+    }
+
     pub(crate) fn contains(&self, address: IpAddr) -> bool {
         self.0.contains(&address)
     }

@@ -123,6 +123,7 @@ pub async fn serve(
             tls: listener.tls.clone(),
             is_open: listener.is_open,
             balancers: listener.balancers,
+            trusts_balancers: listener.trusts_balancers,
             dials,
             window: Window::new(threads),
         }),

@@ -243,3 +243,23 @@ fn two_servers_cannot_share_a_port() {
     let first = Security::default().bind("127.0.0.1:0").unwrap();
     assert!(Security::default().bind(first.local_addr()).is_err());
 }
+
+#[tokio::test]
+async fn a_service_learns_the_client_in_a_proxy_header_only_from_a_trusted_balancer() {
+    for (is_trusted, expected) in [(false, "[127.0.0.1]"), (true, "[192.0.2.1, 127.0.0.1]")] {
+        let mut listener = Security::default().bind("127.0.0.1:0").unwrap();
+        listener.balancers = tidemark_net::Network::everywhere();
+        listener.trusts_balancers = is_trusted;
+        let address = listener.local_addr();
+        let route =
+            async |Extension(peer): Extension<Peer>| format!("{:?}", Vec::from_iter(peer.route()));
+        let routes = Router::new().route("/", get(route));
+        tokio::spawn(serve(listener, routes, CancellationToken::new()));
+        let mut client = tokio::net::TcpStream::connect(address).await.unwrap();
+        let request = "PROXY TCP4 192.0.2.1 192.0.2.2 1 2\r\nGET / HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n";
+        client.write_all(request.as_bytes()).await.unwrap();
+        let mut answer = String::new();
+        client.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.contains(expected), "{answer}");
+    }
+}

@@ -208,7 +208,7 @@ pub fn audit_id(request: &Parts) -> HeaderValue {
     })
 }
 
-/// The way that a request has come, as kube-apiserver gives it. Only the last address is verified.
+/// The way that a request has come, as kube-apiserver gives it. Only those of the peer are verified.
 fn source_addresses(
     forwarded_for: Option<&str>,
     real_ip: Option<&str>,
@@ -219,11 +219,8 @@ fn source_addresses(
     let mut addresses = Vec::from_iter(forwarded.filter_map(parse));
     let real_ip = real_ip.and_then(parse).filter(|it| !addresses.contains(it));
     addresses.extend(real_ip);
-    for address in peer.route() {
-        if addresses.last() != Some(&address) {
-            addresses.push(address);
-        }
-    }
+    addresses.pop_if(|last| peer.route().next() == Some(*last));
+    addresses.extend(peer.route());
     addresses
 }
 

@@ -46,6 +46,20 @@ async fn the_metrics_are_audited_on_a_line_of_their_own_after_a_torn_one() {
 }
 
 #[tokio::test]
+async fn a_client_on_its_balancers_machine_cannot_pass_for_another() {
+    let mut world = World::new(1);
+    let path = world.directory.path().join("audit.log");
+    world.options.audit_log_path = Some(path.clone());
+    let (gateway, mut local) = (world.ready_gateway().await, world.certified("ann"));
+    let address = local.address.ip();
+    local.proxied_from = Some(address);
+    metrics(&gateway, &local, &[("x-forwarded-for", "10.0.0.1")]).await;
+    gateway.finish().await;
+    let event: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    assert_eq!(event["sourceIPs"], json!(["10.0.0.1", address, address]));
+}
+
+#[tokio::test]
 async fn a_stalled_log_drops_events_by_their_size() {
     let (mut world, stranger) = (World::new(1), World::new(1).certified("ann"));
     let path = world.directory.path().join("audit.log");
