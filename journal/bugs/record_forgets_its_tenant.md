@@ -12,7 +12,7 @@ Status: fixed.
 
 Naming the first tenant in the field was the first idea. But 0.7.0 drops the field, and a repair without `--tenant` would have written the wrong name.
 
-**What is left.** A tenant with neither a record nor an object looks the same as one whose retired prefix was deleted. A cache with that tenant's flag then serves a prefix whose record names no tenant. Refusing more [stopped lawful caches](moved_tenant_is_refused_after_upgrade.md).
+**What was left,** until [a later fix](empty_tenant_serves_others_objects.md). A tenant with neither a record nor an object looks the same as one whose retired prefix was deleted. A cache with that tenant's flag then serves a prefix whose record names no tenant. Refusing more [stopped lawful caches](moved_tenant_is_refused_after_upgrade.md).
 
 The tester also found that the upgrade step led clients to caches of 0.7.0, which answer the new path with 404. The step now gives the upgraded caches a balancer of their own.
 

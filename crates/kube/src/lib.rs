@@ -81,6 +81,6 @@ pub use request::{Freshness, Read, Request, Subresource, Verb, WatchStart};
 pub use selector::{MAX_NAME_BYTES, MAX_REQUIREMENTS, MAX_SELECTOR_BYTES, Selector};
 pub use status::Status;
 pub use table::Column;
-pub use tenant::TenantPath;
+pub use tenant::{FIRST_TENANT, TenantPath};
 pub use token::Continue;
 pub use write_rights::{OwnerWrites, WriteRights};

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidemark_history::{HistoryId, Revision};
 use tidemark_kube::own_keys::{listing_key, normal_prefix, record_key};
-use tidemark_kube::{Catalog, CollectionsRecord};
+use tidemark_kube::{Catalog, CollectionsRecord, FIRST_TENANT};
 use tidemark_proto::etcdserverpb::{RangeRequest, RangeResponse};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -149,7 +149,7 @@ impl Keeper {
             prefix,
             tenant,
         } = &self.own;
-        let is_other_tenant = prefix != "/registry/" && catalog.declaration().is_some();
+        let is_other_tenant = prefix != FIRST_TENANT && catalog.declaration().is_some();
         prefix == tenant && (self.own.file().is_some() || is_other_tenant)
     }
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use tidemark_kube::FIRST_TENANT;
 use tonic::{Code, Status};
 
 use super::stored::has_default_objects;
@@ -38,11 +39,38 @@ impl Stored {
             let is_other = last.prefix != self.prefix
                 && (last.record.is_some()
                     || !last.is_listed && has_default_objects(store, &last.prefix).await?);
-            Ok::<_, Status>(is_other.then_some(last.prefix))
+            Ok((is_other || self.is_foreign_to_tenant(store).await?).then_some(last.prefix))
         };
-        match search.await {
-            Err(why) if why.code() == Code::PermissionDenied => Ok(None),
-            outcome => outcome,
+        unless_denied(search).await
+    }
+
+    /// Whether the store shows that a further tenant has never come to this prefix. A tenant whose retired
+    /// prefix was deleted has left only its listing, which counts unless the first tenant lives here.
+    pub(super) async fn is_foreign_to_tenant(&self, store: &impl ReadKeys) -> Result<bool, Status> {
+        let named = self.record().and_then(|it| it.ok()?.tenant);
+        if self.tenant == FIRST_TENANT || self.tenant == self.prefix || named.is_some() {
+            return Ok(false);
         }
+        let search = async {
+            let origin = Self::read(store, &self.tenant, &self.tenant).await?;
+            let has_existed =
+                origin.record.is_some() || origin.is_listed || origin.of_0_5.is_some();
+            if !has_existed || origin.after_moves(store).await?.prefix == self.prefix {
+                return Ok(!has_existed);
+            }
+            let first = Self::read(store, FIRST_TENANT, FIRST_TENANT).await?;
+            Ok(first.after_moves(store).await?.prefix == self.prefix)
+        };
+        unless_denied(search).await
+    }
+}
+
+/// A user who is limited to one prefix finds nothing out about the others.
+async fn unless_denied<T: Default>(
+    search: impl Future<Output = Result<T, Status>>,
+) -> Result<T, Status> {
+    match search.await {
+        Err(why) if why.code() == Code::PermissionDenied => Ok(T::default()),
+        outcome => outcome,
     }
 }

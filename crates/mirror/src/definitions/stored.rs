@@ -140,14 +140,16 @@ impl Stored {
         let implied = self.implied(catalog);
         let record = implied.clone().changed_to(catalog, &self.tenant);
         let record = record.of_tenant(&self.tenant);
-        if self.prefix == self.tenant || self.is_listed {
-            return Ok(self.replace(&record));
-        }
-        let first = Self::read(store, &self.tenant, &self.tenant).await?;
         let second_beside = |first: &str| NotRecorded::SecondPrefix {
             prefix: self.prefix.clone(),
             first: first.into(),
         };
+        if self.is_foreign_to_tenant(store).await? {
+            return Err(second_beside(&self.tenant));
+        } else if self.prefix == self.tenant || self.is_listed {
+            return Ok(self.replace(&record));
+        }
+        let first = Self::read(store, &self.tenant, &self.tenant).await?;
         match first.record().map(|it| it.ok().and_then(|it| it.moved_to)) {
             Some(Some(to)) if to == self.prefix => return Ok(self.replace(&record.renewed())),
             Some(to) => return Err(second_beside(to.as_ref().unwrap_or(&self.tenant))),

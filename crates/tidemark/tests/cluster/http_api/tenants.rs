@@ -137,6 +137,28 @@ async fn a_record_that_names_no_tenant_is_not_served_to_a_tenant_that_lives_else
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_tenant_with_no_record_and_no_object_is_served_only_its_own_prefix() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let url = cluster.stores[0].url.clone();
+    cluster.stores[0].etcd().put_pod("a", "n1").await;
+    let advice = refusal_of(&mut cluster, &[BLUE[1]]).await;
+    assert!(advice.contains("if --prefix is mistyped"), "{advice}");
+    cluster.cli(&["collections", "apply"]).await.success();
+    let advice = refusal_of(&mut cluster, &[BLUE[1]]).await;
+    assert!(advice.contains("--prefix /blue/"), "{advice}");
+
+    let own = cluster.add_cache(&url, &[BLUE[0], BLUE[1], "--allow-empty-prefix"]);
+    own.start();
+    own.ready().await;
+    assert_eq!(own.http().names(PODS).await, [""; 0]);
+    own.kill();
+    // The same holds once it has had a record.
+    let deletion = ["delete", "--prefix", "/blue/", "--force"];
+    cluster.cli(&deletion).await.success();
+    refusal_of(&mut cluster, &[BLUE[1]]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_stray_object_under_a_deleted_prefix_does_not_stop_its_successor() {
     let mut cluster = Cluster::start(1, 0).await;
     let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
