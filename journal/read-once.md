@@ -43,7 +43,7 @@ A start writes one key, once more for caches that start later, and asks etcd whe
 Each cache keeps an *offer* in etcd: its address, the hash of its certificate, a public key and a random *receipt*. The last two are new for each copy. Calls go to the clients' port, trust only that certificate, and are signed for that one cache.
 
 - **The caller must have written its offer lately.** An etcd without users lets whoever can write a key read all, so that shows just the right that is needed. The giver notes etcd's revision whenever it reads the offers, and takes only one from after a
-  note of the last 65 s, with no loss of etcd since. Otherwise the caller writes again. So no two clocks are compared.
+  note of the last 10 s, with no loss of etcd since. Otherwise the caller writes again. So no two clocks are compared. A whole copy is given [as of that write](bugs/former_client_takes_later_secrets.md).
 - **The giver must return the receipt,** which it can only have from etcd. With the first rule, that shows that both use the same etcd now, which a cluster id does not.
 
 The first version had one token for each process, and took an offer of any age. A tester then [read secrets after losing etcd](bugs/offer_outlives_etcd_access.md), and [had a cache copy a clone's](bugs/peer_of_cloned_etcd_gives_copy.md).

@@ -1,14 +1,15 @@
-# A cache of 0.7.0 that follows a wrong copy lets its clients keep it
+# A cache of 0.7.0 that followed a wrong copy let its clients keep it
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of [the alarm for a wrong copy](dead_giver_list_is_resumed.md).
 
-**How it shows.** A relay falsifies a cache's copy, and a cache of 0.7.0 follows that one. A third cache finds the fault. The old cache copies again, and then resumes a watch from its wrong list.
-It takes corrupted data and a chain of two releases at once, and ends when the outer cache is upgraded.
+**How it showed.** A relay falsified a cache's copy, and a cache of 0.7.0 followed that one. A third cache found the fault. The old cache copied again, and then resumed a watch from its wrong list.
 
-**Cause,** by inference. 0.7.0 knows neither the alarm nor the note's marks of a wrong copy. It takes the end of its feed for a compaction.
+**Cause.** 0.7.0 does not know the alarm, and takes the end of its feed for a compaction. It then asked the inner cache for the events since the client's revision. That refuses such a revision to its own clients, but leaves a cache to go by its own doubts, and so fetched them from etcd.
 
-**Why it stays.** The fault is in a released program. By reading, only the note's verdict of a rollback would make it end open watches and refuse all earlier revisions. That stops every cache until an operator comes, which we [rejected before](restart_forgets_wrong_peer_copy.md). It was not built.
+**Fix.** After a wrong copy, a cache never extends its window back into that time. So the outer cache hears that those events are gone, whichever call it uses, and answers 410. We had thought that only the verdict of a rollback could reach 0.7.0.
 
-**Test.** `bugs/scripts/old_chained_cache_resumes_wrong_copy.py`, which is expected to fail.
+**What is left,** by reading. A running cache of 0.7.0 that does not follow such a cache still hears nothing, and resumes a client that moves to it. So may one whose inner cache restarts just then.
+
+**Test.** `a_cache_behind_another_gets_no_past_from_the_time_of_a_wrong_copy`, and `bugs/scripts/old_chained_cache_resumes_wrong_copy.py`.

@@ -326,6 +326,9 @@ impl<'a> Ingest<'a> {
             self.upstream.restores.has_log_above(it)
         });
         let floor = history.draft().floor;
+        // A cache that follows this one goes by its own doubts, and would resume a wrong copy with such a past.
+        let wrong_until = Revision(*self.upstream.restores.wrong_until().borrow());
+        let oldest = oldest.max(wrong_until.min(floor));
         let is_extensible = oldest < floor && !matches!(self.phase, Phase::Edge(_));
         self.backfill =
             is_extensible.then(|| Backfill::new(self.upstream, self.start, oldest, floor));

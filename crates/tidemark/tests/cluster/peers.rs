@@ -11,10 +11,11 @@ use http_body_util::BodyExt;
 use prost::Message;
 use serde_json::json;
 use tidemark_proto::etcdserverpb::{AuthStatusResponse, RangeRequest};
+use tidemark_proto::tidemark::v1::refill_client::RefillClient;
 use tidemark_proto::tidemark::v1::shared::Content;
 use tidemark_proto::tidemark::v1::sharing_client::SharingClient;
 use tidemark_proto::tidemark::v1::{
-    Admission, KeySpan, Offer, Piece, Records, ShareRequest, Shared,
+    Admission, ChangesRequest, KeySpan, Offer, Piece, Records, ShareRequest, Shared,
 };
 use tonic::{Code, Status};
 
@@ -320,6 +321,31 @@ async fn a_cache_stops_at_the_alarm_on_its_feed_although_the_note_says_nothing()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_cache_behind_another_gets_no_past_from_the_time_of_a_wrong_copy() {
+    let mut cluster = start_store().await;
+    FakeEtcd::default().start_cache(&mut cluster, &[]).await;
+    cluster.ready().await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let listed = revision_of(&cache.http().json(PODS).await);
+    let raised_at = store.put(ALARM, "").await;
+    until("the next copy", async || {
+        cache.metric("tidemark_cache_refills_total").await == 2.0
+    })
+    .await;
+    let request = ChangesRequest {
+        key: "/registry/".into(),
+        range_end: "/registry0".into(),
+        after: listed,
+        through: store.put_pod("later", "n1").await,
+        ..ChangesRequest::default()
+    };
+    let mut client = RefillClient::new(cache.patient_etcd().channel);
+    let mut blocks = client.changes(request).await.unwrap().into_inner();
+    let complete_after = blocks.message().await.unwrap().unwrap().revision;
+    assert!(complete_after >= raised_at, "{complete_after}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nothing_is_shared_under_peers_never_in_a_small_store_or_if_etcd_has_users() {
     let mut cluster = start_store().await;
     let with_users = FakeEtcd {
@@ -357,6 +383,51 @@ async fn write_offer(cluster: &Cluster, key: &Ed25519KeyPair, url: &str) {
         .await;
 }
 
+/// A request for all keys.
+fn signed_request(key: &Ed25519KeyPair, giver: &str) -> ShareRequest {
+    let signature = key.sign(format!("{giver}\0").as_bytes());
+    ShareRequest {
+        public_key: key.public_key().as_ref().to_vec().into(),
+        signature: signature.as_ref().to_vec().into(),
+        keys: Some(KeySpan {
+            start: "/registry/".into(),
+            end: Some("/registry0".into()),
+        }),
+        ..ShareRequest::default()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_caller_takes_nothing_that_was_written_after_its_own_last_write_to_etcd() {
+    let cluster = start_giver(&FakeEtcd::default()).await;
+    let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
+    let key = Ed25519KeyPair::from_seed_unchecked(&[1; 32]).unwrap();
+    let client = SharingClient::new(cache.patient_client(&cache.url).channel);
+    let first_data = async |mut messages: tonic::Streaming<Shared>| loop {
+        match messages.message().await?.unwrap().content {
+            None | Some(Content::Admission(_)) => {}
+            Some(data) => break Ok::<_, Status>(data),
+        }
+    };
+    // The first offer may be too old for a cache that has not looked lately.
+    until("a scan", async || {
+        write_offer(&cluster, &key, "").await;
+        let later = store.put_pod("later", "n1").await;
+        let mut request = signed_request(&key, &cache.url);
+        let scan = client.clone().scan(request.clone()).await.unwrap();
+        let Ok(Content::Piece(piece)) = first_data(scan.into_inner()).await else {
+            return false;
+        };
+        assert!(piece.revision < later);
+        (request.after, request.revision) = (later - 1, later);
+        let changes = client.clone().changes(request).await.unwrap();
+        let refusal = first_data(changes.into_inner()).await.unwrap_err();
+        assert_eq!(refusal.code(), Code::FailedPrecondition);
+        true
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn stored_bytes_go_only_to_a_caller_that_has_just_written_to_etcd_and_means_this_cache() {
     let mut cluster = start_store().await;
@@ -370,19 +441,7 @@ async fn stored_bytes_go_only_to_a_caller_that_has_just_written_to_etcd_and_mean
     // Without TLS, every caller is an administrator of the port.
     let client = SharingClient::new(cache.patient_client(&cache.url).channel);
     let codes = async |key: &Ed25519KeyPair, giver: &str| {
-        let request = ShareRequest {
-            public_key: key.public_key().as_ref().to_vec().into(),
-            signature: key
-                .sign(format!("{giver}\0").as_bytes())
-                .as_ref()
-                .to_vec()
-                .into(),
-            keys: Some(KeySpan {
-                start: "/registry/".into(),
-                end: Some("/registry0".into()),
-            }),
-            ..ShareRequest::default()
-        };
+        let request = signed_request(key, giver);
         let mut client = client.clone();
         let answers = [
             client.follow(request.clone()).await,

@@ -20,7 +20,7 @@ use tonic::{Request, Response, Status};
 use super::offers::Admission;
 use super::wire::{self, Kind};
 use crate::barrier::Holding;
-use crate::index::{Event, View};
+use crate::index::{Event, Snapshot, View};
 use crate::upstream::Transfer;
 use crate::{Mirror, cuts};
 
@@ -121,13 +121,10 @@ impl Call {
         }
         let port = (upstream.peer_port())
             .ok_or_else(|| Status::unavailable("the cache shares no data now"))?;
-        let receipt = match upstream.peers.offers.admit(upstream, port, &request).await {
-            Ok(Admission::Granted(receipt)) => receipt,
-            Ok(Admission::OfferIsOld) => {
-                return Err(Status::failed_precondition(
-                    "the caller's offer in etcd has to be written again",
-                ));
-            }
+        let (receipt, proven_at) = match upstream.peers.offers.admit(upstream, port, &request).await
+        {
+            Ok(Admission::Granted { receipt, proven_at }) => (receipt, proven_at),
+            Ok(Admission::OfferIsOld) => return Err(offer_is_old()),
             Ok(Admission::Refused) => {
                 return Err(Status::permission_denied(
                     "the call is not signed with the key of an offer in etcd",
@@ -145,6 +142,9 @@ impl Call {
         let keys = keys.filter(|it| !it.is_empty() && mirror.keys().covers(it));
         let keys =
             keys.ok_or_else(|| Status::invalid_argument("the cache does not hold these keys"))?;
+        if request.revision.min(request.after).min(request.fetch_after) < 0 {
+            return Err(Status::invalid_argument("a revision is negative"));
+        }
         let writing = (upstream.peers.offers).write_after(upstream, port, request.offer_after);
         let (transfer, written) = futures::join!(mirror.begin_giving(), writing);
         written.map_err(|_| Status::unavailable("the cache cannot write its offer to etcd"))?;
@@ -156,6 +156,11 @@ impl Call {
             mirror,
             sender,
         };
+        // A taker writes its offer again only for a refusal that comes before the admission.
+        let state = match kind {
+            Kind::Scan => Some(call.state_by(proven_at)?),
+            Kind::Follow | Kind::Changes => None,
+        };
         let sending = async {
             let provenance = call.transfer.provenance().to_bytes().into();
             (call.send(Content::Admission(sent::Admission {
@@ -163,10 +168,10 @@ impl Call {
                 receipt,
             })))
             .await?;
-            match kind {
-                Kind::Follow => call.follow().await,
-                Kind::Scan => call.scan().await,
-                Kind::Changes => call.changes(request.after, request.fetch_after).await,
+            match (kind, state) {
+                (_, Some(state)) => call.scan(state).await,
+                (Kind::Changes, _) => call.changes(request.after, request.fetch_after).await,
+                _ => call.follow().await,
             }
         };
         let outcome = sending.await;
@@ -262,10 +267,19 @@ impl Call {
         }
     }
 
-    async fn scan(&self) -> Result<(), NotProvided> {
-        let view = self.whole_view()?;
-        let state = (view.map(|it| it.head.clone()))
-            .ok_or_else(|| NotProvided::because("it has no copy"))?;
+    /// The newest state that holds nothing from after `proven_at`.
+    fn state_by(&self, proven_at: Revision) -> tonic::Result<Snapshot> {
+        let view = self.whole_view().map_err(status_of)?;
+        let view = view.ok_or_else(|| status_of(NotProvided::because("it has no copy")))?;
+        if view.revision() <= proven_at {
+            return Ok(view.head.clone());
+        } else if proven_at < self.floor_of(&view) {
+            return Err(offer_is_old());
+        }
+        view.snapshot_at(proven_at).or(Err(offer_is_old()))
+    }
+
+    async fn scan(&self, state: Snapshot) -> Result<(), NotProvided> {
         for piece in wire::pieces(
             &self.keys,
             state.revision,
@@ -317,6 +331,10 @@ impl Call {
         }
         Ok(())
     }
+}
+
+fn offer_is_old() -> Status {
+    Status::failed_precondition("the caller's offer in etcd has to be written again")
 }
 
 fn status_of(why: NotProvided) -> Status {

@@ -1,8 +1,9 @@
 //! The keys in etcd by which caches find and admit each other.
 //!
 //! A cache's offer names its address, its certificate and the key of its calls. An etcd without users
-//! lets whoever can write one read everything, so a caller gains no right by its call if it has written
-//! its offer lately. Nor does a giver, if it has written its own since the caller's copy began. With users that does not follow, and the caches share nothing.
+//! lets whoever can write one read everything. So a caller that has just written its offer gains no right
+//! by taking what etcd held at that write. Nor does a giver, if it has written its own since the caller's
+//! copy began. With users that does not follow, and the caches share nothing.
 //!
 //! An offer has no lease, and costs etcd one write for each start of any cache. That of a cache which has gone only
 //! costs a dial, and is replaced by the next one at its address.
@@ -42,9 +43,11 @@ const MOST_OFFERS: usize = 64;
 const READING_PAUSE: Duration = Duration::from_millis(25);
 /// For so long, a reading admits the callers in it.
 const READING_LIFETIME: Duration = Duration::from_secs(5);
-/// An offer admits its writer for at most about this long. It spans two renewals, so a running cache can
-/// always tell that a new offer is recent.
-const OFFER_LIFETIME: Duration = Duration::from_secs(65);
+/// An offer admits its writer for at most this long. That spans a refusal, a new write and a second call
+/// at a busy etcd.
+const OFFER_LIFETIME: Duration = Duration::from_secs(10);
+/// The least time between two marks, which bounds their number.
+const MARK_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a cache looks whether its store has become large, or its certificate has changed.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// How often it checks that its offer is still there, or tries again to write it.
@@ -81,14 +84,26 @@ pub struct StoredOffer {
     key: Bytes,
     pub offer: Offer,
     revision: i64,
-    /// Whether this cache has seen etcd without that write of it, lately and in the present history.
-    is_recent: bool,
+    /// The last time at which this cache has seen etcd without that write of it, in the present history.
+    written_after: Option<Instant>,
+}
+
+impl StoredOffer {
+    /// Whether it was written lately, and after every revision that `request` names.
+    fn covers(&self, request: &ShareRequest) -> bool {
+        (self.written_after).is_some_and(|at| at.elapsed() < OFFER_LIFETIME)
+            && request.revision.max(request.offer_after) <= self.revision
+    }
 }
 
 /// What a giver makes of a caller.
 pub enum Admission {
-    /// With the receipt from its offer.
-    Granted(Bytes),
+    Granted {
+        /// That of its offer.
+        receipt: Bytes,
+        /// The revision of that offer. etcd may have refused the caller ever since.
+        proven_at: Revision,
+    },
     /// It has to write its offer again, and so show that etcd still takes it.
     OfferIsOld,
     Refused,
@@ -162,18 +177,19 @@ impl Offers {
                 .revision;
             if marks
                 .back()
-                .is_none_or(|(at, _)| began - *at > READING_LIFETIME)
+                .is_none_or(|(at, _)| began - *at > MARK_INTERVAL)
             {
                 marks.push_back((began, revision));
             }
             let mut found = answer.kvs;
             found.sort_by_key(|it| it.mod_revision);
             let offers = found.into_iter().filter_map(|it| {
+                let earlier = marks.iter().rfind(|(_, mark)| *mark < it.mod_revision);
                 Some(StoredOffer {
                     key: it.key,
                     offer: Offer::decode(it.value).ok()?,
                     revision: it.mod_revision,
-                    is_recent: it.mod_revision > marks[0].1,
+                    written_after: earlier.map(|(at, _)| *at),
                 })
             });
             Ok(Arc::from_iter(offers))
@@ -201,7 +217,10 @@ impl Offers {
             .iter()
             .rfind(|it| it.offer.public_key == request.public_key)
         {
-            Some(stored) if stored.is_recent => Admission::Granted(stored.offer.receipt.clone()),
+            Some(stored) if stored.covers(request) => Admission::Granted {
+                receipt: stored.offer.receipt.clone(),
+                proven_at: Revision(stored.revision),
+            },
             Some(_) => Admission::OfferIsOld,
             None => Admission::Refused,
         };
@@ -209,7 +228,7 @@ impl Offers {
             it.began.elapsed() < READING_LIFETIME && it.continuity == upstream.members.continuity()
         });
         let admission = match latest.map(|it| judge(&it.offers)) {
-            Some(granted @ Admission::Granted(_)) => granted,
+            Some(granted @ Admission::Granted { .. }) => granted,
             _ => match judge(&self.read(upstream).await?) {
                 Admission::Refused => return Ok(Admission::Refused),
                 admission => {
