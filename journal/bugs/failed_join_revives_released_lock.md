@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** In front of etcd a call first puts a fence, `tidemark_joining_LEASE_DIGEST` (`crates/etcd/src/waiting_line/fence.rs`). Its join takes effect only while that fence is there, and deletes it. So the retry voids the first join. A call whose join is refused so, and whose caller still waits, sends another.
 
-**What is left.** A retry at etcd itself, by Go's `concurrency` package or at a cache of 0.6.0 writes no fence. And if the first call's cancellation is delayed for even longer than its join, the cache takes it for a caller that still waits. No server can tell that from a request that arrives late.
+**What is left.** A retry at etcd itself, by Go's `concurrency` package or at a cache of 0.6.0 writes no fence, so a failed call [now deletes its own](retry_at_etcd_revives_released_lock.md). If the first call's cancellation is delayed for even longer than its join, the cache takes it for a caller that still waits. No server can tell that from a request that arrives late.
 
 **Test.** `etcd_api::late_joins::a_join_that_reaches_etcd_after_the_retry_and_the_unlock_has_no_effect`. The script is `bugs/scripts/failed_join_revives_released_lock.py`.
 

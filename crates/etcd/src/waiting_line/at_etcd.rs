@@ -25,7 +25,7 @@ use tokio::time::sleep;
 use tonic::Status;
 use tonic::transport::Channel;
 
-use super::fence::{fence_of, fenced};
+use super::fence::{fence_of, fenced, voiding};
 use super::line_store::{Committed, Keys, LineStore, Position, Revisions};
 use super::{branch, put, puts_key, written_at};
 use crate::access::Footprint;
@@ -246,6 +246,11 @@ impl<B: Backend> LineStore for AtEtcd<B> {
             succeeded: is_creator,
             revision: Revision(answer.header.unwrap_or_default().revision),
         }))
+    }
+
+    fn voiding(&self, keys: &Keys, lease: i64) -> Option<TxnRequest> {
+        let fence = fence_of(&keys.own, lease);
+        Some(voiding(fence, *self.fence_created.lock()))
     }
 
     /// No call on the lease can have been first while an older key is still in line.

@@ -3,6 +3,8 @@
 //! "The key is absent" holds again after an Unlock, and etcd can compare nothing about a deleted key.
 //! So a call first puts a *fence*, an empty key that stands for its own. Its join takes effect only while
 //! that fence is there, and deletes it. So one join voids all others of its key that were sent before.
+//! A caller may also try again with a transaction of its own, which knows no fence. So a call whose join
+//! has an unknown outcome deletes the fence before it fails.
 
 use bytes::Bytes;
 use tidemark_history::Revision;
@@ -28,4 +30,9 @@ pub fn fenced(fence: Bytes, created: Revision, join: Request, reading: Request) 
         [join, delete(fence), reading.clone()],
         [reading],
     )
+}
+
+/// Deletes `fence`, if that is still the one that was `created` then.
+pub fn voiding(fence: Bytes, created: Revision) -> TxnRequest {
+    branch([created_at(fence.clone(), created)], [delete(fence)], [])
 }

@@ -69,6 +69,11 @@ pub trait LineStore: Send + Sync + 'static {
         request: TxnRequest,
     ) -> Result<Option<Committed>, Status>;
 
+    /// The transaction after which the latest join can no longer take effect, if it could come late.
+    fn voiding(&self, _keys: &Keys, _lease: i64) -> Option<TxnRequest> {
+        None
+    }
+
     /// Where a call stands whose key was in line at `joined`.
     async fn position(
         &self,

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use tidemark_history::{KeyRange, Revision};
 use tidemark_kv::Error;
 use tidemark_net::{Permit, was_not_taken};
@@ -170,7 +170,21 @@ impl<S: LineStore> Waiter<S> {
             return Err(expired());
         }
         let joining = latest.insert(self.join().boxed().shared()).clone();
-        (timeout(S::JOIN_TIMEOUT, joining).await).or(Err(Error::Timeout))?
+        let joined = timeout(S::JOIN_TIMEOUT, joining).await;
+        let joined = joined.unwrap_or(Err(Error::Timeout.into()));
+        if joined.as_ref().is_err_and(may_have_been_committed) {
+            self.void_join().await;
+        }
+        joined
+    }
+
+    /// Keeps the latest join from taking effect after the caller has taken and released the lock in another way.
+    async fn void_join(&self) {
+        if let Some(request) = self.store.voiding(&self.keys, self.lease)
+            && let Err(status) = self.insist_on(request).await
+        {
+            tracing::warn!(%status, "a call could not withdraw its request to join the line for a lock");
+        }
     }
 
     /// `None` if the key is gone. The call that created it may have given up, or this one was taken for gone.
@@ -299,7 +313,10 @@ impl<S: LineStore> Waiter<S> {
         let Some(joining) = joining else {
             return;
         };
-        let joined = match joining.await {
+        // A caller that has stopped waiting may try again at any moment.
+        let is_settled = matches!(joining.peek(), Some(Ok(_)));
+        let voiding = OptionFuture::from((!is_settled).then(|| self.void_join()));
+        let joined = match tokio::join!(joining, voiding).0 {
             // An attempt before the one that was fenced off may have taken effect.
             Ok(joined) => joined.unwrap_or(PERHAPS_JOINED),
             Err(status) if may_have_been_committed(&status) => PERHAPS_JOINED,

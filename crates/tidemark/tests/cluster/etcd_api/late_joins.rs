@@ -33,16 +33,27 @@ async fn until_line_has(etcd: &Etcd, length: usize) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_join_that_reaches_etcd_after_the_retry_and_the_unlock_has_no_effect() {
-    assert_late_write_takes_no_lock(1).await;
+    assert_late_write_takes_no_lock(1, Retry::AtCache).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fence_that_reaches_etcd_after_the_retry_and_the_unlock_takes_no_lock() {
-    assert_late_write_takes_no_lock(0).await;
+    assert_late_write_takes_no_lock(0, Retry::AtCache).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_join_that_reaches_etcd_after_a_retry_there_and_the_unlock_has_no_effect() {
+    assert_late_write_takes_no_lock(1, Retry::AtEtcd).await;
+}
+
+enum Retry {
+    AtCache,
+    /// This writes no fence.
+    AtEtcd,
 }
 
 /// The `nth` write of a Lock call times out, and reaches etcd later.
-async fn assert_late_write_takes_no_lock(nth: usize) {
+async fn assert_late_write_takes_no_lock(nth: usize, retry: Retry) {
     let mut cluster = Cluster::start(1, 0).await;
     let (keep, mut kept) = mpsc::unbounded_channel();
     let writes = Arc::new(AtomicUsize::new(0));
@@ -68,8 +79,12 @@ async fn assert_late_write_takes_no_lock(nth: usize) {
     let lease = store.grant(600).await;
     let failure = lock(cache.clone(), "lock", lease).await.unwrap_err();
     assert!(Error::Timeout.is(&failure), "{failure}");
+    let server = match retry {
+        Retry::AtCache => cache,
+        Retry::AtEtcd => store.clone(),
+    };
     store
-        .delete(&lock(cache, "lock", lease).await.unwrap())
+        .delete(&lock(server, "lock", lease).await.unwrap())
         .await;
     let late = store.channel.clone().oneshot(kept.recv().await.unwrap());
     let answer = late.await.unwrap().into_body().collect().await.unwrap();
