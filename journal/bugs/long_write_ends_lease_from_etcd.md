@@ -13,6 +13,6 @@ So a client's other renewals no longer pile up for seconds either, which had [en
 
 **Test.** `a_writer_keeps_the_leases_that_it_was_allowed_while_etcd_lists_no_keys`, and `bugs/scripts/long_write_ends_lease_from_etcd.py`.
 
-**Cost.** A writer that loses the right to a lease between its last renewal and such a write can renew it until the write ends. One that was refused, or had not been renewing it, cannot. Writers share the table, so one that fills it leaves the others without this protection.
+**Cost.** A writer that loses the right to a lease between its last renewal and such a write can renew it until the write ends. One that was refused, or had not been renewing it, cannot. Writers share the table, [now fairly](one_writer_fills_kept_leases.md).
 
 **What is left** is [a caller's first renewal at a cache](long_write_ends_moved_lease.md).

@@ -8,6 +8,7 @@ mod attempt;
 mod batches;
 mod granter;
 mod kept;
+mod leased_keys;
 mod resend;
 mod rights;
 
@@ -56,6 +57,7 @@ pub struct Renewals {
     first_path: AtomicUsize,
     verdicts: rights::Verdicts,
     kept: kept::KeptLeases,
+    leased_keys: leased_keys::LeasedKeys,
 }
 
 impl Default for Renewals {
@@ -66,6 +68,7 @@ impl Default for Renewals {
             first_path: 0.into(),
             verdicts: rights::Verdicts::default(),
             kept: kept::KeptLeases::default(),
+            leased_keys: leased_keys::LeasedKeys::default(),
         }
     }
 }

@@ -57,7 +57,7 @@ async fn at_cache<B: Backend>(
     let verdict = call.renewal_needs_keys().then(share);
     if let Some(verdict) = &verdict {
         let judging = by_any_path(call, upstream, first_path, |attempt| async move {
-            may_renew(&attempt, id, kept.includes(id, rights)).await
+            may_renew(&attempt, renewals, id).await
         });
         let allowing = Box::pin(timeout(DELIVERY_TIMEOUT, verdict.allows(judging)));
         if !allowing.await.or(Err(Error::Timeout))?? {

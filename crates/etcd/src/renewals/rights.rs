@@ -4,8 +4,9 @@
 //! that are under way together share that list.
 //!
 //! While etcd applies a long write, it takes renewals but lists no keys. A lease that ends loses data, so
-//! a renewal whose list is late goes ahead if the caller has granted that lease, or has [kept](super::kept) it
-//! alive until now. Any other waits for the list.
+//! a renewal whose list is late goes ahead if the caller has granted that lease, has [kept](super::kept) it
+//! alive until now, or may write [a key](super::leased_keys) that the cache's copy has on it. Any other waits
+//! for the list.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,9 +17,10 @@ use parking_lot::Mutex;
 use tidemark_proto::etcdserverpb::{
     LeaseTimeToLiveRequest, LeaseTimeToLiveResponse, RangeRequest, RangeResponse,
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 use tonic::{Code, Status};
 
+use super::Renewals;
 use super::attempt::Attempt;
 use super::granter::is_granter;
 use crate::backend::Backend;
@@ -95,22 +97,26 @@ impl Drop for SharedVerdict<'_> {
 
 pub async fn may_renew<B: Backend>(
     attempt: &Attempt<'_, B>,
+    renewals: &Renewals,
     id: i64,
-    is_kept: bool,
 ) -> Result<bool, Status> {
     let call = attempt.call;
     if !call.renewal_needs_keys() || attempt.leads_to_cache() {
         return Ok(true);
     }
     let request = LeaseTimeToLiveRequest { id, keys: true };
-    let listing = attempt.ask(TIME_TO_LIVE, request);
-    let lease: LeaseTimeToLiveResponse = if is_kept || is_granter(call.route.writer, id) {
-        let Ok(listed) = timeout(LIST_PATIENCE, listing).await else {
-            return Ok(true);
-        };
-        listed?
-    } else {
-        listing.await?
+    let is_known =
+        renewals.kept.includes(id, call.route.rights()) || is_granter(call.route.writer, id);
+    let may_go_ahead = async {
+        sleep(LIST_PATIENCE).await;
+        is_known
+            || (renewals.leased_keys.on(id, call.front.view()).await)
+                .is_some_and(|keys| call.may_write_any(&keys))
+    };
+    let lease: LeaseTimeToLiveResponse = tokio::select! {
+        biased;
+        listed = attempt.ask(TIME_TO_LIVE, request) => listed?,
+        true = may_go_ahead => return Ok(true),
     };
     match call.authorize_renewal_at_etcd(attempt, &lease.keys).await {
         Err(refusal) if refusal.code() == Code::PermissionDenied => Ok(false),

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidemark_history::Key;
 use tonic::Status;
 
 use super::rules::Rules;
@@ -34,6 +35,14 @@ impl<B: Backend> Call<B> {
         rights.are_limited()
             && self.front.upstream_if_etcd().is_some()
             && !(rights.has_secrets && self.front.rules().is_some_and(is_open))
+    }
+
+    /// Whether the rules at hand let the caller write one of `keys`.
+    pub fn may_write_any(&self, keys: &[Key]) -> bool {
+        self.front.rules().is_some_and(|rules| {
+            let closed = rules.closed_keys(self.route.rights());
+            keys.iter().any(|key| !closed.covers(key))
+        })
     }
 
     /// Judges a lease of etcd's with these `keys`. The `reader` must not wait for the cache's proof.

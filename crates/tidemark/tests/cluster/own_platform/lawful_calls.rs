@@ -230,6 +230,26 @@ async fn only_its_granter_renews_a_lease_while_etcd_lists_no_keys() {
 }
 
 #[tokio::test]
+async fn a_key_in_the_caches_copy_lets_its_writer_renew_while_etcd_lists_no_keys() {
+    let mut cluster = Cluster::builder().tls().caches(0).start().await;
+    let store = cluster.stores[0].etcd();
+    let (own, foreign) = (store.grant(600).await, store.grant(600).await);
+    for (key, lease) in [(MAP, own), ("/registry/secrets/default/a", foreign)] {
+        store.kv().put(put(key, lease)).await.unwrap();
+    }
+    start_cache_behind(&mut cluster, &[], |request| match request.uri().path() {
+        path if path.starts_with("/tidemark.") => refuse(Status::unimplemented("")),
+        path if path.ends_with("/LeaseTimeToLive") => Break(Box::pin(std::future::pending())),
+        _ => Continue(request),
+    })
+    .await;
+    cluster.ready().await;
+    let writer = client(&cluster, &cluster.caches[0], "writer", &[Role::Writer]);
+    assert_eq!(writer.renew(own).await, Some(600));
+    assert_eq!(writer.renew(foreign).await, None);
+}
+
+#[tokio::test]
 async fn a_writer_keeps_the_leases_that_it_was_allowed_while_etcd_lists_no_keys() {
     let mut cluster = Cluster::builder().tls().caches(0).start().await;
     let (stall, is_stalled) = tokio::sync::watch::channel(false);
