@@ -95,23 +95,25 @@ impl Reading<'_> {
             if version.revision > self.fresh_at {
                 let stale = format!("a consistent list was at revision {}", self.fresh_at);
                 let why = format!("{stale}, after kube-apiserver had {item}");
-                return Err(at(cache)(Difference(why)));
+                return Err(at(&cache.url)(Difference(why)));
             }
-            pairing.add(Side::ApiServer, item).map_err(at(cache))?;
+            pairing.add(Side::ApiServer, item).map_err(at(&cache.url))?;
         }
         if page.next.is_none() {
-            (pairing.complete(Side::ApiServer, i64::MAX)).map_err(at(cache))?;
+            (pairing.complete(Side::ApiServer, i64::MAX)).map_err(at(&cache.url))?;
         }
         let is_behind = |it: &Pairing| matches!(it.first_unmatched(), Some((Side::ApiServer, _)));
         while let Some(query) = (self.next).take_if(|_| page.next.is_none() || is_behind(pairing)) {
             let own = Page::read(cache, subject.ask_cache(cache, &query).await?).await?;
             for version in own.items {
-                (pairing.add(Side::Cache, Item::new(version, false))).map_err(at(cache))?;
+                (pairing.add(Side::Cache, Item::new(version, false))).map_err(at(&cache.url))?;
             }
             self.next = own.next;
         }
         if self.next.is_none() {
-            pairing.complete(Side::Cache, i64::MAX).map_err(at(cache))?;
+            pairing
+                .complete(Side::Cache, i64::MAX)
+                .map_err(at(&cache.url))?;
         }
         Ok(())
     }

@@ -55,9 +55,9 @@ pub async fn ask(server: &Client, kind: &Kind, query: &str) -> anyhow::Result<Re
     server.open(&path, kind.accept()).await
 }
 
-/// Names `cache` as the one with a difference.
-pub fn at(cache: &Client) -> impl Fn(Difference) -> Failure {
-    |difference| Failure::Differs(cache.url.clone(), difference)
+/// Names the `cache` at this URL as the one with a difference.
+pub fn at(cache: &str) -> impl Fn(Difference) -> Failure {
+    move |difference| Failure::Differs(cache.into(), difference)
 }
 
 impl From<anyhow::Error> for Failure {
