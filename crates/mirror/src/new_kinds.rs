@@ -14,6 +14,7 @@ use crate::Mirror;
 use crate::change::Change;
 use crate::index::{Event, Index, Record, admit_as};
 use crate::proof::Prefix;
+use crate::upstream::ReplacedVersions;
 
 /// Puts `history` under `catalog`, or returns false if the mirror has to start over. No refill may be
 /// under way, and `history` must have advanced past all its events.
@@ -60,7 +61,7 @@ fn is_undecoded(catalog: &Catalog, record: &Record) -> bool {
 }
 
 /// Decodes the `changes` that the feed had read before the mirror took their collection on. Returns
-/// false if one is damaged, since only the feed can look for the version that it has replaced.
+/// false if one is or may be damaged, since only the feed can look for the version that it has replaced.
 pub fn decode_overtaken(catalog: &Catalog, changes: &mut [Change]) -> bool {
     let versions =
         (changes.iter_mut()).flat_map(|it| it.previous.iter_mut().chain([&mut it.record]));
@@ -69,5 +70,29 @@ pub fn decode_overtaken(catalog: &Catalog, changes: &mut [Change]) -> bool {
         .all(|version| {
             *version = admit_as(catalog, (&**version).into(), version.value.clone());
             !matches!(version.note, Some(Decoded::Malformed(_)))
+                && !ReplacedVersions::is_incomplete(version)
         })
+}
+
+#[test]
+fn an_overtaken_version_that_may_have_emptied_an_object_is_left_to_the_feed() {
+    use tidemark_history::Revision;
+
+    let tasks = r#"collection = [{group = "example.com", version = "v1", kind = "Task", plural = "tasks", owner = "spec.node"}]"#;
+    let catalog = Catalog::new("/registry/", tasks).unwrap();
+    let is_decoded = |version, value: &str| {
+        let key = "/registry/example.com/tasks/default/a";
+        assert!(catalog.collection_of(key.as_bytes()).is_some());
+        let record = Arc::new(Record {
+            value: value.as_bytes().into(),
+            version,
+            ..Record::tombstone(key.as_bytes().into(), Revision(5))
+        });
+        let previous = None;
+        decode_overtaken(&catalog, &mut [Change { record, previous }])
+    };
+    let status = r#"{"status":{"phase":"Done"}}"#;
+    assert!(is_decoded(2, r#"{"spec":{"node":"n1"}}"#));
+    assert!(is_decoded(1, status));
+    assert!(!is_decoded(2, status));
 }
