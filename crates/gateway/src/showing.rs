@@ -147,7 +147,7 @@ pub trait Archive: WatchCache {
     /// before its start. `None` if it does not say at present.
     async fn refuses_resume_at(&self, revision: i64) -> Option<bool>;
 
-    /// The 34 of a kube-apiserver 1.34, if one says. A kind is followed anew when that changes.
+    /// The 34 of a kube-apiserver 1.34, if one says. The history never begins if another release shows the kind.
     async fn minor_release(&self) -> Option<u32> {
         None
     }

@@ -14,6 +14,7 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use tokio::time::timeout;
 
 use super::Shared;
+use super::defaults::minor_in;
 use super::wire::{Event, Page, Wire};
 use crate::Kind;
 use crate::apiservers::{ApiServers, Connection, JSON, Pinned, Query};
@@ -24,6 +25,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 const REPLAY_SECONDS: u64 = 3;
 /// A saturated kube-apiserver can take longer than that over a stretch, and each new watch costs it much.
 const LONG_REPLAY_SECONDS: u64 = 8;
+/// A watch from revision 0 begins with the present objects, in key order, which would pass for a past.
+const FIRST_RESUMABLE_REVISION: i64 = 1;
 
 #[derive(Clone)]
 pub struct KindArchive {
@@ -35,6 +38,8 @@ pub struct KindArchive {
     /// The name of those that the kind's history shows, once it has begun.
     pub(super) defaults: OnceLock<(Arc<Shared>, String)>,
     pub oldest_accepted: Arc<AtomicI64>,
+    /// The minor release whose JSON the history writes. It is a guess if that asks before the defaults are known.
+    pub(super) assumed_release: OnceLock<Option<u32>>,
 }
 
 impl KindArchive {
@@ -45,7 +50,14 @@ impl KindArchive {
             source: Arc::default(),
             defaults: OnceLock::new(),
             oldest_accepted: Arc::default(),
+            assumed_release: OnceLock::new(),
         }
+    }
+
+    /// Has the history write the JSON of the build with these `defaults`. False if it has assumed another release.
+    pub(super) fn assume_release_of(&self, defaults: &str) -> bool {
+        let release = minor_in(defaults);
+        *self.assumed_release.get_or_init(|| release) == release
     }
 
     async fn open(&self, path: &str) -> anyhow::Result<(Response<Incoming>, Arc<Connection>)> {
@@ -85,6 +97,13 @@ impl KindArchive {
         source
             .open_long_stream(Query::get(path, self.kind.accept()))
             .await
+    }
+
+    async fn ask_release(&self) -> Option<u32> {
+        let asking = self.servers.ask(Query::get("/version", JSON));
+        let answer = timeout(FETCH_TIMEOUT, asking).await.ok()?.ok()?;
+        let version: serde_json::Value = answer.json().ok()?;
+        minor_in(version["gitVersion"].as_str()?)
     }
 
     fn is_ready(&self) -> bool {
@@ -157,6 +176,9 @@ impl Archive for KindArchive {
     }
 
     async fn refuses_resume_at(&self, revision: i64) -> Option<bool> {
+        if revision < FIRST_RESUMABLE_REVISION {
+            return Some(true);
+        }
         let asking = async {
             let (source, path) = (self.source.load_full()?, self.kind.watch_path(revision, 1));
             let opened = source
@@ -172,16 +194,16 @@ impl Archive for KindArchive {
     }
 
     async fn minor_release(&self) -> Option<u32> {
-        let minor_of = |release: &str| release.split('.').nth(1)?.parse().ok();
-        // While they differ clients may get either form, and the newest is the one that stays.
+        // While releases differ, the newest is the one that kinds move to.
         let ready = self.servers.by_version().into_keys();
-        if let Some(minor) = ready.filter_map(|it| minor_of(&it)).max() {
-            return Some(minor);
+        let mut guess = ready.filter_map(|it| minor_in(&it)).max();
+        if guess
+            .or(self.assumed_release.get().copied().flatten())
+            .is_none()
+        {
+            guess = self.ask_release().await;
         }
-        let asking = self.servers.ask(Query::get("/version", JSON));
-        let answer = timeout(FETCH_TIMEOUT, asking).await.ok()?.ok()?;
-        let version: serde_json::Value = answer.json().ok()?;
-        minor_of(version["gitVersion"].as_str()?)
+        *self.assumed_release.get_or_init(|| guess)
     }
 }
 
@@ -192,6 +214,9 @@ impl KindArchive {
         reached: Option<i64>,
         seconds: u64,
     ) -> BoxStream<'static, Replayed> {
+        if after < FIRST_RESUMABLE_REVISION {
+            return futures::stream::iter([Replayed::TooOld]).boxed();
+        }
         let archive = self.clone();
         let path = self.kind.watch_path(after, seconds) + "&allowWatchBookmarks=true";
         let replay = async_stream::stream! {

@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Shared;
 use super::archive::KindArchive;
-use super::location::find_in_store;
+use super::location::{Failure, find_in_store};
 use crate::apiservers::{Pinned, Server};
 use crate::showing::{Replayed, WatchCache};
 
@@ -62,20 +62,23 @@ impl LongPast {
             .await
             .ok()?;
         let is_alike = defaults.of(&other).await.ok()? == defaults.of(&own).await.ok()?;
-        let located = &self.located;
-        let is_located =
-            (located.lock().iter().chain([&*own])).any(|it| it.is_same_process(&other));
-        if is_alike && !is_located {
-            find_in_store(&self.shared, &self.archive.kind, &other)
-                .await
-                .ok()?;
-            located.lock().push(other.clone());
+        if is_alike && !own.is_same_process(&other) {
+            self.locate(&other).await.ok()?;
         }
         is_alike.then(|| {
             let archive = KindArchive::new(self.archive.kind.clone(), servers.clone());
             archive.source.store(Some(other.into()));
             archive
         })
+    }
+
+    /// Fails unless `process` keeps the kind in our store. One that does is asked only once.
+    pub(super) async fn locate(&self, process: &Pinned) -> Result<(), Failure> {
+        if !(self.located.lock().iter()).any(|it| it.is_same_process(process)) {
+            find_in_store(&self.shared, &self.archive.kind, process).await?;
+            self.located.lock().push(process.clone());
+        }
+        Ok(())
     }
 }
 

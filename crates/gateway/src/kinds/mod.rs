@@ -16,6 +16,8 @@ mod late_servers;
 mod listing;
 mod location;
 mod long_past;
+mod looks;
+mod overrides;
 mod reason;
 mod reflector;
 mod routes;

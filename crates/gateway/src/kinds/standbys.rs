@@ -4,30 +4,24 @@
 //! is, which it takes up to 40 s to notice. Its `/readyz` does not tell. See journal/lost-machines.md.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::{join_all, select_ok};
+use futures::future::select_ok;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::LongPast;
 use super::archive::KindArchive;
+use super::looks::keep_looking;
 use super::wire::{Event, Wire};
 use crate::apiservers::{Connection, Pinned, Query};
 use crate::showing::{Archive, Replayed, Unfetched, Version, WatchCache};
 
-/// Between a kind's start, or a change among the kube-apiservers, and the look for standbys. It keeps
-/// that out of the way of a fleet that is coming back.
-const LOOK_DELAY_SECONDS: Range<f64> = 4.0..8.0;
-/// A process can also be replaced with no change in any report.
-const LOOK_INTERVAL: Duration = Duration::from_secs(30);
-const LOOK_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a standby's watch has to show something before the next standby gets one too.
 const HEAD_START: Duration = Duration::from_millis(250);
 const WATCH_SECONDS: u64 = 3600;
@@ -71,16 +65,7 @@ impl Standbys {
 
     /// Keeps them known. It asks each process only once.
     pub async fn keep_looking(&self) -> Infallible {
-        let servers = &self.past.shared.servers;
-        let mut reports = servers.reports.subscribe();
-        loop {
-            let delay = rand::random_range(LOOK_DELAY_SECONDS);
-            sleep(Duration::from_secs_f64(delay)).await;
-            reports.mark_unchanged();
-            let looks = (0..servers.all().count()).map(|it| timeout(LOOK_TIMEOUT, self.look(it)));
-            join_all(looks).await;
-            _ = timeout(LOOK_INTERVAL, reports.changed()).await;
-        }
+        keep_looking(&self.past.shared.servers, |it| self.look(it)).await
     }
 
     async fn look(&self, position: usize) -> Option<()> {

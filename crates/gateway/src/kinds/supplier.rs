@@ -23,7 +23,8 @@ use super::discovery::{SERVICES_PREFIX, service_name};
 use super::first_floor::first_floor;
 use super::late_servers::{self, is_late};
 use super::listing::{list, same_builds};
-use super::location::{Failure, Location, confirm_override, locate, shares_prefix};
+use super::location::{Failure, Location, locate, shares_prefix};
+use super::overrides::{note_elsewhere, until_found_at_other_server};
 use super::reason::Reason;
 use super::schema::Shape;
 use super::upgrade::{self, Judge};
@@ -175,6 +176,9 @@ impl Supplier {
         loop {
             let (sender, showings) = mpsc::channel(MAX_UNREAD_SHOWINGS);
             let archive = Arc::new(KindArchive::new(self.kind.clone(), servers.clone()));
+            if let Some((held, _)) = &*self.defaults.lock() {
+                archive.assume_release_of(held);
+            }
             let (announcer, defined_at) = oneshot::channel();
             let long_past = LongPast {
                 shared: shared.clone(),
@@ -225,6 +229,10 @@ impl Supplier {
                 },
                 reason = run.supply() => reason,
                 reason = run.check_prefix() => reason,
+                // Overrides apply only to built-in kinds. Open watches may have begun in the other etcd.
+                () = until_found_at_other_server(&run.long_past), if self.definition.is_none() => {
+                    Reason::Checking
+                }
             };
             is_redefined |= run.may_have_passed_on_old_form();
             is_unrecorded = matches!(reason, Reason::Unrecorded(_));
@@ -294,7 +302,7 @@ impl Run<'_> {
                     }
                     // Another may have dropped the override, and must not be sent that etcd's revisions.
                     Err(Failure::Found(Reason::Elsewhere)) => {
-                        _ = timeout(NOTE_PATIENCE, self.note_elsewhere(server)).await;
+                        _ = timeout(NOTE_PATIENCE, note_elsewhere(shared, kind, server)).await;
                         is_elsewhere = true;
                         continue;
                     }
@@ -347,27 +355,6 @@ impl Run<'_> {
                 sleep(RETRY).await;
             }
         }
-    }
-
-    /// It raises no floor. That would end the histories of caches whose kube-apiserver has no override.
-    async fn note_elsewhere(&self, server: &Server) -> Option<i64> {
-        let Supplier { shared, kind, .. } = self.supplier;
-        // Under another cluster's prefix, the note would end that cluster's resumes.
-        shares_prefix(shared).await.ok()?.then_some(())?;
-        let source = Pinned::to(&shared.servers, server).await.ok()?;
-        confirm_override(shared, kind, &source)
-            .await
-            .then_some(())?;
-        let (memory, resource) = (&*shared.memory, kind.resource());
-        mark(memory, &resource, |_| true).await.ok()?;
-        let leave = |note: Option<FloorNote>| {
-            let note = note.unwrap_or_default();
-            (!note.is_elsewhere).then_some(FloorNote {
-                is_elsewhere: true,
-                ..note
-            })
-        };
-        amend(memory, &resource, leave).await.ok()
     }
 
     /// Has the note say that the kind lies in our store, and returns its floor.
@@ -566,6 +553,10 @@ impl Run<'_> {
             let (held, hold) = defaults.get_or_insert_with(|| (name.clone(), None));
             (hold.get_or_insert_with(|| shared.memory.hold_defaults(held))).clone()
         };
+        // The next run knows the release from the defaults that are now held.
+        if !self.archive.assume_release_of(&name) {
+            return Err(self.begin_anew());
+        }
         let first = first_floor(shared).await;
         let floor =
             (self.record_floor().await).map_err(|why| Failure::Found(Reason::Unrecorded(why)))?;

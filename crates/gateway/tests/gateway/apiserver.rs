@@ -45,6 +45,8 @@ pub struct Script {
     pub denying_process: Option<u64>,
     /// It runs v1.2.0.
     pub canary_process: Option<u64>,
+    /// The URL of a server that does so too.
+    pub canary: String,
     /// It has yet to read its RBAC objects, so it fails `/readyz` and refuses callers.
     pub starting_process: Option<u64>,
     pub metrics: String,
@@ -332,7 +334,9 @@ fn document(script: &mut Script, url: &str, request: &Parts) -> (u16, Value) {
             .is_some_and(|it| it == "system:masters")
     };
     match path.rsplit('/').next().unwrap() {
-        "version" if process == script.canary_process => (200, json!({"gitVersion": "v1.2.0"})),
+        "version" if process == script.canary_process || script.canary == url => {
+            (200, json!({"gitVersion": "v1.2.0"}))
+        }
         "version" => (200, json!({"gitVersion": script.release})),
         "readyz" if request.headers.contains_key("authorization") && caller(request).is_none() => {
             (401, json!({}))

@@ -1,6 +1,7 @@
 //! Which kube-apiservers may replay a kind's long past.
 
 use futures::StreamExt;
+use tidemark_gateway::Replayed;
 
 use crate::apiserver::PODS;
 use crate::world::{World, eventually, until_it_goes_to};
@@ -29,4 +30,14 @@ async fn no_past_is_replayed_by_a_kube_apiserver_that_keeps_the_kind_in_another_
         let used = std::collections::BTreeSet::from_iter(watches());
         assert_eq!(used.len(), servers_used);
     }
+}
+
+#[tokio::test]
+async fn no_past_is_replayed_from_revision_0_which_means_the_present_objects() {
+    let world = World::new(1);
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    until_it_goes_to(&gateway, &ann, PODS, "memory").await;
+    let past = world.memory.0.lock().long_past.take().unwrap();
+    let first = past.apiservers()[0].replay(0, None).next().await;
+    assert!(matches!(first, Some(Replayed::TooOld)));
 }

@@ -63,6 +63,9 @@ pub struct Contents {
     pub has_other_prefix: bool,
     /// How often it was asked to leave a revision of several changes.
     pub advances: usize,
+    /// Whether the kind's JSON differs by release, and the release whose JSON the latest history writes.
+    pub differs_by_release: bool,
+    pub minor_release: Option<u32>,
     /// That of the latest history.
     pub long_past: Option<tidemark_gateway::LongPast>,
     pub other_caches: Option<tidemark_gateway::OtherCaches>,
@@ -180,6 +183,10 @@ impl Memory for FakeMemory {
     }
 
     async fn follow(&self, _: &Kind, mut supply: Supply) -> Ending {
+        if self.0.lock().differs_by_release {
+            let release = supply.archive.minor_release().await;
+            self.0.lock().minor_release = release;
+        }
         self.0.lock().long_past = Some(supply.long_past);
         self.0.lock().other_caches = Some(supply.other_caches);
         while let Some(showing) = supply.showings.recv().await {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidemark_gateway::Authorizer;
 
 use crate::apiserver::PODS;
+use crate::floors::override_pods;
 use crate::world::{World, eventually, get, metrics, source, until_it_goes_to, within_a_minute};
 
 #[tokio::test]
@@ -187,4 +188,20 @@ async fn a_review_that_hangs_is_not_waited_for_again_and_again() {
         assert_eq!(source(&answer), world.servers[0].url);
     }
     assert_eq!(world.seen(REVIEWS).len(), 1);
+}
+
+#[tokio::test]
+async fn a_kind_has_the_json_of_the_release_that_shows_it_and_not_of_the_newest() {
+    let world = World::new(2);
+    world.memory.0.lock().differs_by_release = true;
+    world.script.lock().canary = world.servers[1].url.clone();
+    // So the kind can be followed only at the older server.
+    override_pods(&world);
+    world.script.lock().without_override = world.servers[0].url.clone();
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    let are_ready = || (gateway.report().apiservers.iter()).all(|it| it.problem.is_none());
+    eventually("both are ready", are_ready).await;
+    until_it_goes_to(&gateway, &ann, PODS, "memory").await;
+    let release = || world.memory.0.lock().minor_release;
+    eventually("it has that release's JSON", || release() == Some(1)).await;
 }

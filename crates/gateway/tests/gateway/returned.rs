@@ -56,6 +56,24 @@ async fn a_returned_resource_serves_lists_but_no_revision_until_its_mark_is_dele
 }
 
 #[tokio::test]
+async fn an_override_at_a_kube_apiserver_that_is_not_followed_stops_resumes() {
+    let world = World::new(2);
+    // The second server is restarting, with an override.
+    override_pods(&world);
+    world.script.lock().without_override = world.servers[0].url.clone();
+    world.script.lock().unready = world.servers[1].url.clone();
+    let (gateway, ann) = (world.ready_gateway().await, world.certified("ann"));
+    until_it_goes_to(&gateway, &ann, PODS, "memory").await;
+    assert!(!is_marked(&world));
+    world.script.lock().unready.clear();
+
+    eventually("it is marked", || is_marked(&world)).await;
+    let resume = format!("{PODS}?watch=1&resourceVersion={}", REVISION + 30);
+    let answer = get(&gateway, &ann, &resume, &[]).await;
+    assert_ne!(source(&answer), "memory");
+}
+
+#[tokio::test]
 async fn the_mark_outlasts_a_return_that_0_7_finds_first() {
     let world = World::new(1);
     drop(with_pods_elsewhere(&world).await);
