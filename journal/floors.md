@@ -46,4 +46,4 @@ No floor can separate two etcds that have issued the same numbers. 0.7.0 noted h
 
 ## What is left
 
-An override that no cache has seen, and [a lateness that no cache has seen](bugs/resume_from_unreached_late_apiserver.md).
+[An override that no cache has seen](bugs/resume_across_unseen_override.md), and [a lateness that no cache has seen](bugs/resume_from_unreached_late_apiserver.md).
