@@ -31,8 +31,20 @@ If the clock is not above the store's revision, it says nothing about the lost o
 | Jump by a random amount | It takes the store ever further from the clock, on which a later restore relies |
 | **Exit, and name `--first-revision`** | Chosen. A machine that boots before its clock is set needs no operator, since the unit file starts the store again |
 
-A store that was once taken far ahead of the clock needs a higher `--first-revision` at each start. A clock that is wrong but above the old copy's revision goes unnoticed, as it does in a restore.
+A clock that is wrong but above the old copy's revision goes unnoticed, as it does in a restore.
 `--first-revision 1` counts only at the founding, so such a store also skips when it restarts.
+
+## A flag that stays in the settings
+
+0.8.0 restarted at the higher of the clock and `--first-revision`, so [two starts from one copy chose the same](bugs/lone_store_repeats_first_revision.md). These were weighed by reasoning.
+
+| Option | Verdict |
+| --- | --- |
+| Use the flag only if the clock is behind the store | A copy that is ahead of the clock still repeats |
+| Record on the disk that the flag was used | The old copy lacks the record |
+| Add a random amount | Half the time the second start is below the first |
+| Add the clock only while the flag is above it | The start falls back once the clock has passed the flag |
+| **Always add the flag to the clock** | Chosen. With the same settings, a later start is always higher. The store then stays ahead of the clock, and needs the flag for good |
 
 ## Tests that need a history
 

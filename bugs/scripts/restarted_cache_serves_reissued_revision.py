@@ -28,8 +28,8 @@ def check(rig):
         "FAKETIME": time.strftime("%F %T", time.localtime(time.time() + 2)),
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     }
-    # A lone store skips ahead as it starts. To issue the same revisions twice, it must find the same time there too.
-    same_start = [] if CONTROL else ["--first-revision", time.time_ns() // 1000 + 3600_000_000]
+    # A lone store skips ahead as it starts. To issue the same revisions twice, it must start where the restore has left it.
+    same_start = [] if CONTROL else ["--trust-lone-disk"]
 
     def restore(running):
         rig.kill(running)

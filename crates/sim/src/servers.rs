@@ -119,7 +119,8 @@ impl Boot {
         let (routes, member) = tidemark_store::assemble(
             config,
             limits,
-            first_revision,
+            // The flag only founds the store here. A lone store would add it to the clock at each restart.
+            FirstRevision::default(),
             Arc::new(disk),
             dialer,
             self.shutdown.clone(),

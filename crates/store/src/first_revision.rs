@@ -13,10 +13,10 @@ use crate::operator::{HIGHEST_START, revision_from_clock};
 /// So it starts as a restored one does: at the time in microseconds, with all below compacted.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct FirstRevision {
-    /// A new cluster starts just above this revision, and 1 counts as etcd does. So does a lone store that restarts, if this is above the clock [default: microseconds since 1970]
+    /// A new cluster starts just above this revision, and 1 counts as etcd does. A lone store that restarts adds it to the clock [default: microseconds since 1970]
     // It gives revisions that a test can name. It is off because a fixed start lets clients of an
-    // earlier cluster mix two histories. Turn it on for tests, or if the clock is wrong and you know a
-    // number above all earlier revisions. See journal/new-history.md.
+    // earlier cluster mix two histories. Turn it on for tests, or for a lone store whose revision is
+    // ahead of a clock that is right. See journal/new-history.md and journal/lone-restarts.md.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(i64).range(1..=HIGHEST_START.0))]
     pub first_revision: Option<i64>,
 }

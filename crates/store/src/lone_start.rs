@@ -59,19 +59,19 @@ pub(crate) async fn skip_ahead(member: &Member, flag: FirstRevision) -> Result<(
     Ok(())
 }
 
-/// A revision above all that were issued. Adding to `reached` would not do, since two starts from one
-/// copy would then choose the same.
+/// A revision above all that were issued. It must rise with the clock, since two starts from one copy
+/// have nothing else to tell them apart. So `reached` plays no part, and the flag is added to the clock.
 fn first_revision(
     reached: Revision,
     clock: Revision,
     flag: FirstRevision,
 ) -> Result<Revision, Fatal> {
-    let start = clock.max(Revision(flag.first_revision.unwrap_or(0)));
+    let start = clock + flag.first_revision.unwrap_or(0);
     if start <= reached {
         return Err(Fatal::Config(format!(
             "a lone store restarts at the time in microseconds, which is {clock} by this machine's \
-             clock, but it has already reached revision {reached}; correct the clock, or start it \
-             with a --first-revision above any ever issued"
+             clock, but it has already reached revision {reached}; correct the clock, or give it a \
+             --first-revision above any ever issued, and keep that setting from then on"
         )));
     }
     Ok(start)

@@ -4,7 +4,8 @@ use super::*;
 
 #[tokio::test]
 async fn a_lone_store_on_an_old_disk_issues_no_revision_twice() {
-    for flags in [&[][..], &["--first-revision=1"]] {
+    const ABOVE_THE_CLOCK: &str = "--first-revision=4000000000000000";
+    for flags in [&[][..], &["--first-revision=1"], &[ABOVE_THE_CLOCK]] {
         let cluster = stores(1, flags).await;
         let store = &cluster.stores[0];
         let lease = store.etcd().grant(600).await;
@@ -43,14 +44,12 @@ async fn a_lone_store_that_is_ahead_of_the_clock_restarts_only_at_a_revision_tha
     let store = &cluster.stores[0];
     store.etcd().put("/a", "").await;
     store.kill();
+    (store.arguments.lock()).retain(|it| !it.starts_with("--first-revision"));
     store.start();
     assert_eq!(store.exited().await.code(), Some(1));
     assert!(store.log().contains("correct the clock"));
 
-    let mut arguments = store.arguments.lock().clone();
-    arguments.retain(|it| !it.starts_with("--first-revision"));
-    arguments.push(format!("--first-revision={}", 2 * AHEAD));
-    *store.arguments.lock() = arguments;
+    (store.arguments.lock()).push(format!("--first-revision={}", 2 * AHEAD));
     store.start();
     assert_eq!(agreed_keys([store]).await, ["/a"]);
     assert!(store.etcd().put("/b", "").await > 2 * AHEAD);
