@@ -1,6 +1,7 @@
 //! An immutable picture of a history: its head, its window, and every state between them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -223,6 +224,27 @@ impl<I: Indexes> View<I> {
             rewound.truncate(REWOUND_KEPT);
         }
         Ok(state)
+    }
+
+    /// This view, with the states at `revisions` at hand for [`View::snapshot_at`]. Each is rewound from
+    /// the next, so no event is undone twice, in whatever order they are then read.
+    pub fn with_checkpoints_at(
+        &self,
+        revisions: impl IntoIterator<Item = Revision>,
+    ) -> Cow<'_, Self> {
+        let mut view = Cow::Borrowed(self);
+        for revision in BTreeSet::from_iter(revisions).into_iter().rev() {
+            match view.snapshot_at(revision) {
+                Ok(state) => {
+                    let checkpoints = &mut view.to_mut().checkpoints;
+                    let position = checkpoints.partition_point(|it| it.revision < revision);
+                    checkpoints.insert(position, state);
+                }
+                Err(Unreachable::Future) => {}
+                Err(Unreachable::TooOld(_)) => break,
+            }
+        }
+        view
     }
 
     fn nearest_state_from(&self, revision: Revision) -> Snapshot<I::Note> {

@@ -21,11 +21,12 @@ const MAX_KEYS: usize = 2 << 20;
 const MAX_VALUE_BYTES_READ: usize = 512 << 20;
 /// What reading a value counts for besides its length.
 const BYTES_PER_VALUE: usize = 1 << 10;
-/// A range may grow between this estimate and its use, so a compare of its values is never free.
-const LEAST_BYTES_PER_RANGE: usize = MAX_VALUE_BYTES_READ / MAX_OPERATIONS;
+/// A range may grow between this estimate and its use. A value that is added then is read once for each
+/// compare whose range holds it, so compares of ranges that overlap are never free.
+const LEAST_BYTES_PER_OVERLAP: usize = MAX_VALUE_BYTES_READ / MAX_OPERATIONS;
 /// Rewinding to a past revision searches and copies part of the tree for each event since.
 const KEYS_PER_UNDO: usize = 8;
-/// Checkpoints bound a rewind. At this price each operation of a branch can name its own revision.
+/// Checkpoints bound a rewind. At this price a transaction can name 128 revisions that lie far apart.
 const MOST_KEYS_PER_REWIND: usize = 15_000;
 
 /// An estimate from above, whichever branches are taken.
@@ -34,8 +35,10 @@ pub struct Cost {
     keys: usize,
     /// Counted only until it passes its limit.
     value_bytes: usize,
-    /// A past state is made once, and shared by the reads of that revision.
-    rewound: BTreeSet<i64>,
+    /// The ranges whose values are compared.
+    compared_ranges: Vec<KeyRange>,
+    /// A past state is made once, from the next, and shared by the reads of that revision.
+    rewound: BTreeSet<Revision>,
     /// The ranges that are read in the past, and the most events since any of them.
     past_ranges: Vec<KeyRange>,
     most_undone: usize,
@@ -47,6 +50,7 @@ impl Cost {
     pub fn of_range<I: Indexes>(view: &View<I>, request: &RangeRequest) -> Self {
         let mut cost = Self::default();
         cost.add_range(view, request);
+        cost.add_rewinds(view);
         cost
     }
 
@@ -54,6 +58,9 @@ impl Cost {
     pub fn of_txn<I: Indexes>(view: &View<I>, request: &TxnRequest) -> Result<Self, Error> {
         let mut cost = Self::default();
         cost.add_txn(view, request);
+        cost.add_rewinds(view);
+        let least_bytes = greatest_overlap(&cost.compared_ranges) * LEAST_BYTES_PER_OVERLAP;
+        cost.value_bytes = cost.value_bytes.max(least_bytes);
         // Each event since may have deleted a key that a past range had. Reading those keys once is
         // like reading the store once, so only ranges that overlap pay for them.
         cost.keys += greatest_overlap(&cost.past_ranges).saturating_sub(1) * cost.most_undone;
@@ -76,9 +83,8 @@ impl Cost {
                 false => 1,
             };
             if compare.target() == CompareTarget::Value {
-                let least = self.value_bytes + usize::from(is_range) * LEAST_BYTES_PER_RANGE;
                 self.add_values(view, &keys());
-                self.value_bytes = self.value_bytes.max(least);
+                self.compared_ranges.extend(is_range.then(keys));
             }
         }
         for operation in request.success.iter().chain(&request.failure) {
@@ -96,9 +102,7 @@ impl Cost {
             ..=0 => 0,
             past => view.events(Revision(past), view.revision()).len(),
         };
-        if undone > 0 && self.rewound.insert(request.revision) {
-            self.keys += MOST_KEYS_PER_REWIND.min(undone * KEYS_PER_UNDO);
-        }
+        (self.rewound).extend((undone > 0).then_some(Revision(request.revision)));
         let sorts_by_value = request.sort_target() == SortTarget::Value && !request.count_only;
         let keys = || KeyRange::from_etcd(&request.key, &request.range_end);
         let is_range = !request.range_end.is_empty();
@@ -125,6 +129,15 @@ impl Cost {
             .ok()
             .filter(|&limit| limit > 0 && !scans);
         self.keys += in_range.min(limit.unwrap_or(usize::MAX));
+    }
+
+    fn add_rewinds<I: Indexes>(&mut self, view: &View<I>) {
+        let mut next = view.revision();
+        for &past in self.rewound.iter().rev() {
+            let undone = view.events(past, next).len();
+            self.keys += MOST_KEYS_PER_REWIND.min(undone * KEYS_PER_UNDO);
+            next = past;
+        }
     }
 
     fn add_values<I: Indexes>(&mut self, view: &View<I>, keys: &KeyRange) {

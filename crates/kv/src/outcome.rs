@@ -67,7 +67,37 @@ impl TxnOutcome {
     }
 
     /// A `TxnResponse`.
-    pub fn into_answer(self, header: Option<ResponseHeader>) -> Result<Answer<()>, Error> {
+    pub fn into_answer(mut self, header: Option<ResponseHeader>) -> Result<Answer<()>, Error> {
+        self.rewind_once();
+        self.lay_out(header)
+    }
+
+    /// Makes all the past states that it reads in one pass, which is what [`Cost`](crate::Cost) counts.
+    fn rewind_once(&mut self) {
+        let reads = self.past_reads();
+        // All of them have the view from before the transaction.
+        if let [(view, _), _, ..] = &reads[..] {
+            let revisions = reads.iter().map(|(_, request)| Revision(request.revision));
+            let rewound = view.with_checkpoints_at(revisions).into_owned();
+            for (view, _) in reads {
+                *view = rewound.clone();
+            }
+        }
+    }
+
+    fn past_reads(&mut self) -> Vec<&mut (View, RangeRequest)> {
+        let mut reads = Vec::new();
+        for result in &mut self.results {
+            match result {
+                StepResult::Range { read, .. } if read.1.revision > 0 => reads.push(&mut **read),
+                StepResult::Txn(nested) => reads.extend(nested.past_reads()),
+                _ => {}
+            }
+        }
+        reads
+    }
+
+    fn lay_out(self, header: Option<ResponseHeader>) -> Result<Answer<()>, Error> {
         let mut answer = Answer::of(&TxnResponse {
             header,
             succeeded: self.succeeded,
@@ -114,7 +144,7 @@ impl StepResult {
                 prev_kvs: Vec::new(),
             })
             .with_records(PREV_KVS, previous),
-            Self::Txn(nested) => nested.into_answer(header)?,
+            Self::Txn(nested) => nested.lay_out(header)?,
         })
     }
 }

@@ -208,6 +208,7 @@ pub async fn txn<B: Backend>(
     }
     let visits = Cost::of_txn(&view, &request)?.visits();
     let past = (oldest > 0).then(|| request.clone());
+    let past_reads = footprint.past_reads.clone();
     let reply = respond(call, &footprint.keys, view, visits, move |front, view| {
         origin.check(&*front.backend, oldest)?;
         // A large read gets a later view, in which its ranges may have grown.
@@ -215,7 +216,7 @@ pub async fn txn<B: Backend>(
         txn_answer(
             front,
             origin,
-            view,
+            &view.with_checkpoints_at(past_reads.iter().copied().map(Revision)),
             &request,
             front.header(view.identity, view.revision()),
         )
@@ -252,7 +253,7 @@ async fn pass_on_compares<B: Backend>(
 
 /// Whether every operation asks for a serializable read. etcd also treats a transaction with only
 /// compares as serializable, although nothing in it asks for that.
-fn is_serializable(request: &TxnRequest) -> bool {
+pub(super) fn is_serializable(request: &TxnRequest) -> bool {
     let mut operations = request.success.iter().chain(&request.failure).peekable();
     operations.peek().is_some()
         && operations.all(|operation| match &operation.request {

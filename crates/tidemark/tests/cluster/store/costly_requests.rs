@@ -128,3 +128,55 @@ async fn ranges_in_the_past_pay_for_later_events_only_if_they_overlap() {
     etcd.kv().txn(reading(128)).await.unwrap();
     assert_too_large(&etcd, reading(1)).await;
 }
+
+#[tokio::test]
+async fn a_raised_limit_allows_many_small_compares_and_many_revisions_that_lie_close() {
+    let cluster = stores(1, &["--max-txn-ops=1000"]).await;
+    let etcd = cluster.stores[0].etcd();
+    let mut reads = Vec::new();
+    for number in 0..150 {
+        let read = Request::RequestRange(pb::RangeRequest {
+            key: "/counter".into(),
+            revision: etcd.put("/counter", number.to_string()).await,
+            ..Default::default()
+        });
+        reads.extend(operations(read, 1));
+    }
+    for _ in 0..10 {
+        let pairs = (0..200).map(|key| (format!("/key/{key}/a"), "v".to_owned()));
+        etcd.put_all(pairs).await;
+    }
+    let comparing = |prefixes: usize| {
+        Vec::from_iter((0..200).map(|index| {
+            let prefix = format!("/key/{}/", index % prefixes);
+            pb::Compare {
+                range_end: prefix_end(&prefix),
+                key: prefix.into(),
+                target: CompareTarget::Value.into(),
+                result: CompareResult::NotEqual.into(),
+                ..Default::default()
+            }
+        }))
+    };
+    let put = Request::RequestPut(pb::PutRequest {
+        key: "/counter".into(),
+        ..Default::default()
+    });
+    for writes in [0, 1] {
+        let mut request = pb::TxnRequest {
+            compare: comparing(200),
+            success: [operations(put.clone(), writes), reads.clone()].concat(),
+            ..Default::default()
+        };
+        let answer = etcd.kv().txn(request.clone()).await.unwrap().into_inner();
+        let values = answer.responses[writes..]
+            .iter()
+            .map(|it| match &it.response {
+                Some(pb::response_op::Response::ResponseRange(range)) => range.kvs[0].value.clone(),
+                other => panic!("{other:?}"),
+            });
+        assert!(values.eq((0..150).map(|number| number.to_string())));
+        request.compare = comparing(1);
+        assert_too_large(&etcd, request).await;
+    }
+}
