@@ -133,6 +133,73 @@ async fn a_feed_that_is_far_behind_etcd_catches_up_with_several_watches_and_skip
     assert!(revisions.eq(first + 1..=last));
 }
 
+/// While another client's watch is far behind, etcd's passes are slow, although it answers reads.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watch_that_etcd_serves_in_slow_passes_is_not_kept() {
+    const PASS: Duration = Duration::from_millis(400);
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    store.put_pod("a", "n1").await;
+    // Once it is set, a watch that is open gets one revision in each pass.
+    let (head, seen_head) = watch::channel(None);
+    let (channel, feeds) = (store.channel.clone(), watch::Sender::new(()));
+    let open_feeds = feeds.clone();
+    start_cache_behind(&mut cluster, &[], move |request| {
+        let path = request.uri().path();
+        if path.starts_with("/tidemark.") {
+            return refuse(Status::unimplemented(""));
+        } else if !path.ends_with("/Watch") || seen_head.borrow().is_some() {
+            return Continue(request);
+        }
+        let (channel, feeds, head) = (channel.clone(), feeds.clone(), seen_head.clone());
+        let watch = tower::service_fn(move |request: tonic::Request<Streaming<WatchRequest>>| {
+            let mut store = WatchClient::new(channel.clone());
+            let (feeds, head) = (feeds.clone(), head.clone());
+            let mut requests = request.into_inner();
+            async move {
+                let first = requests.message().await?.ok_or(Status::cancelled(""))?;
+                let is_feed = matches!(&first.request_union, Some(CreateRequest(it)) if it.start_revision > 0 && !it.prev_kv);
+                let held = is_feed.then(|| feeds.subscribe());
+                let in_passes = move |response: WatchResponse| {
+                    let head = *head.borrow();
+                    let Some(head) = head.filter(|_| held.is_some() && !response.events.is_empty()) else {
+                        return stream::iter([Ok::<_, Status>(response)]).boxed();
+                    };
+                    let mut header = response.header.unwrap();
+                    header.revision = header.revision.max(head);
+                    let pass = move |event| async move {
+                        tokio::time::sleep(PASS).await;
+                        Ok(WatchResponse {
+                            header: Some(header),
+                            watch_id: response.watch_id,
+                            events: vec![event],
+                            ..Default::default()
+                        })
+                    };
+                    stream::iter(response.events).then(pass).boxed()
+                };
+                let requests = stream::iter([first]).chain(requests.filter_map(async |it| it.ok()));
+                let responses = store.watch(requests).await?;
+                Ok(responses.map(|all| all.map_ok(in_passes).try_flatten()))
+            }
+        });
+        let mut server = tonic::server::Grpc::new(ProstCodec::default());
+        Break(async move { server.streaming(watch, request).await }.boxed())
+    })
+    .await;
+    cluster.ready().await;
+    eventually("the feed", async || (!open_feeds.is_closed()).then_some(())).await;
+    const WRITES: usize = 3500;
+    let first = store.revision().await + 1;
+    let mut watcher = cluster.caches[0].etcd().watch("/registry/", first).await;
+    head.send_replace(Some(first + WRITES as i64 - 1));
+    let writes = stream::iter(0..WRITES).map(|_| store.put_pod("a", "n1"));
+    writes.buffer_unordered(256).count().await;
+    let events = patiently("the events", watcher.events(WRITES)).await;
+    let revisions = Vec::from_iter(events.into_iter().map(|it| it.kv.unwrap().mod_revision));
+    assert!(revisions.is_sorted_by(|one, next| one < next) && revisions.len() == WRITES);
+}
+
 /// etcd would look up each one, which makes a mass delete several times as slow.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_filled_cache_stops_asking_for_previous_versions_before_the_next_write() {
