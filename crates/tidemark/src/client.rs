@@ -19,8 +19,8 @@ use tonic::transport::Channel;
 use crate::config::REQUEST;
 use crate::endpoints::{Endpoints, explain};
 use crate::objects::{Done, Objects};
+use crate::pages::{PAGE_KEYS, Pages};
 
-pub const PAGE_KEYS: i64 = 500;
 /// As a range's start this is the lowest key, and as its end it means "no end".
 pub const EVERYTHING: Bytes = Bytes::from_static(b"\0");
 
@@ -172,23 +172,21 @@ fn report(done: Done) -> anyhow::Result<()> {
 }
 
 pub async fn get(options: Get) -> anyhow::Result<()> {
-    let mut client = kv(options.cluster).await?;
+    let client = &kv(options.cluster).await?;
     let (key, range_end) = options.keys.range()?;
-    let revision = options.revision.unwrap_or(0);
-    let mut request = RangeRequest {
+    let mut pages = Pages::at_one_revision(RangeRequest {
         key,
         range_end,
-        revision,
+        revision: options.revision.unwrap_or(0),
         limit: PAGE_KEYS,
         keys_only: options.keys_only,
         ..Default::default()
+    });
+    let read = |request: RangeRequest| async move {
+        let answer = client.clone().range(request).await;
+        Ok(answer.map_err(explain)?.into_inner())
     };
-    loop {
-        let page = client
-            .range(request.clone())
-            .await
-            .map_err(explain)?
-            .into_inner();
+    while let Some(page) = pages.next(read).await? {
         ensure!(
             options.keys.prefix || !page.kvs.is_empty(),
             "{} does not exist",
@@ -198,14 +196,8 @@ pub async fn get(options: Get) -> anyhow::Result<()> {
             let shows_key = options.keys.prefix || options.keys_only;
             print(&[if shows_key { &pair.key } else { b"" }, &pair.value])?;
         }
-        let Some(last) = page.kvs.last().filter(|_| page.more) else {
-            return Ok(());
-        };
-        request.key = [&last.key[..], b"\0"].concat().into();
-        if request.revision == 0 {
-            request.revision = revision_of(page.header)?;
-        }
     }
+    Ok(())
 }
 
 pub async fn delete(options: Delete) -> anyhow::Result<()> {

@@ -19,6 +19,7 @@ mod migrate;
 mod objects;
 mod operate;
 mod order;
+mod pages;
 mod preflight;
 mod resolve;
 mod status;

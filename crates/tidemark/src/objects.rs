@@ -21,9 +21,10 @@ use tidemark_proto::etcdserverpb::{
 use tidemark_proto::mvccpb::KeyValue;
 use tonic::transport::Channel;
 
-use crate::client::{PAGE_KEYS, revision_of};
+use crate::client::revision_of;
 use crate::collections::DEFAULT_PREFIX;
 use crate::endpoints::explain;
+use crate::pages::{PAGE_KEYS, Pages};
 
 /// How often a write is tried while others to its keys come first.
 const ATTEMPTS: usize = 100;
@@ -128,17 +129,15 @@ impl Objects {
     /// Checks the keys that were written after the revision `checked`, and returns a later one.
     async fn require_no_finalizers(&self, checked: i64) -> anyhow::Result<i64> {
         let (key, range_end) = self.keys.to_etcd();
-        let mut rest = RangeRequest {
+        let mut pages = Pages::at_latest_revisions(RangeRequest {
             key,
             range_end,
             limit: PAGE_KEYS,
-            // etcd reads the whole range for each page that has this filter.
             min_mod_revision: if checked > 0 { checked + 1 } else { 0 },
             ..RangeRequest::default()
-        };
+        });
         let mut oldest_page = i64::MAX;
-        loop {
-            let page = self.read(rest.clone()).await?;
+        while let Some(page) = pages.next(|request| self.read(request)).await? {
             oldest_page = oldest_page.min(revision_of(page.header)?);
             for pair in &page.kvs {
                 ensure!(
@@ -147,11 +146,8 @@ impl Objects {
                     String::from_utf8_lossy(&pair.key)
                 );
             }
-            match page.kvs.last().filter(|_| page.more) {
-                Some(last) => rest.key = KeyRange::successor(&last.key),
-                None => return Ok(oldest_page),
-            }
         }
+        Ok(oldest_page)
     }
 
     /// `None` for a key that is no object's.

@@ -12,8 +12,8 @@ use tidemark_proto::mvccpb::KeyValue;
 
 use super::Store;
 use crate::endpoints::explain;
+use crate::pages::{PAGE_KEYS, Pages};
 
-const PAGE_KEYS: i64 = 500;
 const MAX_NAMED: usize = 10;
 
 /// Says how the keys under `to` differ from those under `from`, if they do. A `revision` of zero is
@@ -70,20 +70,25 @@ struct Keys<'a> {
     prefix: &'a str,
     /// The other prefix, if it lies inside this one.
     nested: Option<&'a str>,
-    revision: i64,
     page: VecDeque<KeyValue>,
-    unread: Option<KeyRange>,
+    unread: Pages,
 }
 
 impl<'a> Keys<'a> {
     fn new(store: &'a Store, prefix: &'a str, other: &'a str, revision: i64) -> Self {
+        let (key, range_end) = KeyRange::prefix(prefix.as_bytes()).to_etcd();
         Self {
             store,
             prefix,
             nested: other.starts_with(prefix).then_some(other),
-            revision,
             page: VecDeque::new(),
-            unread: Some(KeyRange::prefix(prefix.as_bytes())),
+            unread: Pages::at_one_revision(RangeRequest {
+                key,
+                range_end,
+                limit: PAGE_KEYS,
+                revision,
+                ..RangeRequest::default()
+            }),
         }
     }
 
@@ -96,27 +101,14 @@ impl<'a> Keys<'a> {
                     return Ok(Some(pair));
                 }
             }
-            let Some(unread) = self.unread.take() else {
+            let (store, prefix) = (self.store, self.prefix);
+            let read = |request| async move {
+                (store.range(request).await.map_err(explain))
+                    .with_context(|| format!("cannot compare the keys under {prefix}"))
+            };
+            let Some(answer) = self.unread.next(read).await? else {
                 return Ok(None);
             };
-            let (key, range_end) = unread.to_etcd();
-            let reading = self.store.range(RangeRequest {
-                key,
-                range_end,
-                limit: PAGE_KEYS,
-                revision: self.revision,
-                ..RangeRequest::default()
-            });
-            let answer = (reading.await.map_err(explain))
-                .with_context(|| format!("cannot compare the keys under {}", self.prefix))?;
-            if self.revision == 0 {
-                self.revision = answer.header.context("the answer has no header")?.revision;
-            }
-            let last = answer.kvs.last().filter(|_| answer.more);
-            self.unread = last.map(|last| KeyRange {
-                start: KeyRange::successor(&last.key),
-                ..unread
-            });
             self.page = answer.kvs.into();
         }
     }

@@ -28,6 +28,7 @@ use tonic::transport::Channel;
 
 use crate::client::EVERYTHING;
 use crate::endpoints::{ANSWER_TIMEOUT, Cluster, explain};
+use crate::pages::Pages;
 
 /// Even if every key and value has the largest size, a page stays under gRPC's 2 GiB.
 const PAGE_KEYS: i64 = (2_000_000_000 / (MAX_KEY_BYTES + MAX_VALUE_BYTES)) as i64;
@@ -151,10 +152,6 @@ impl Remote {
     }
 
     async fn range(&self, request: RangeRequest) -> anyhow::Result<RangeResponse> {
-        let request = RangeRequest {
-            range_end: EVERYTHING,
-            ..request
-        };
         Ok(self
             .kv()
             .range(request)
@@ -168,14 +165,14 @@ impl Remote {
             key,
             ..Default::default()
         };
-        let answer = self.kv().range(request).await.map_err(explain)?;
-        Ok(answer.into_inner().kvs.pop())
+        Ok(self.range(request).await?.kvs.pop())
     }
 
     /// A consistent count, so it includes every acknowledged write.
     pub async fn extent(&self) -> anyhow::Result<Extent> {
         let request = RangeRequest {
             key: EVERYTHING,
+            range_end: EVERYTHING,
             count_only: true,
             ..Default::default()
         };
@@ -205,19 +202,17 @@ impl Remote {
     }
 
     fn read_all(&self, extent: Extent, activity: &'static str, keys_only: bool) -> Pairs<'_> {
-        let pages = stream::try_unfold(Some(EVERYTHING), move |start| async move {
-            let Some(key) = start else { return Ok(None) };
-            let request = RangeRequest {
-                key,
-                revision: extent.revision,
-                limit: PAGE_KEYS,
-                keys_only,
-                ..Default::default()
-            };
-            let page = self.range(request).await?;
-            let last = page.kvs.last().filter(|_| page.more);
-            let next = last.map(|last| [&last.key[..], b"\0"].concat().into());
-            anyhow::Ok(Some((stream::iter(page.kvs).map(Ok), next)))
+        let pages = Pages::at_one_revision(RangeRequest {
+            key: EVERYTHING,
+            range_end: EVERYTHING,
+            revision: extent.revision,
+            limit: PAGE_KEYS,
+            keys_only,
+            ..Default::default()
+        });
+        let pages = stream::try_unfold(pages, move |mut pages| async move {
+            let page = pages.next(|request| self.range(request)).await?;
+            anyhow::Ok(page.map(|page| (stream::iter(page.kvs).map(Ok), pages)))
         });
         let (mut done, mut reported) = (0, Instant::now());
         let report = move |_: &KeyValue| {
