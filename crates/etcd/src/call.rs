@@ -24,11 +24,12 @@ use crate::acknowledged::Write;
 use crate::backend::{Authority, Backend, Store};
 use crate::front::Front;
 use crate::grpc::{self, EarlyHead, Head, Reply, RequestReader, ResponseWriter};
+use crate::leaderless::DirectWrite;
 use crate::metrics::{Kind, Method};
 use crate::route::Route;
 use crate::tally::Tally;
 use crate::write_error::other_history;
-use crate::{access, bulk};
+use crate::{access, bulk, kv};
 
 /// A response up to this size needs no part of its client's share of memory.
 pub const UNMETERED_BYTES: usize = 32 << 10;
@@ -58,6 +59,8 @@ pub struct Call<B> {
     pub must_include: Option<Write>,
     /// Present until a client's write has had its response's headers sent.
     pub early_head: Option<EarlyHead>,
+    /// Present until it is read, for a Txn that may have to wait for a leader.
+    pub direct_txn: Option<DirectWrite>,
     /// Behind a lock only because a body is not `Sync`.
     reader: Option<parking_lot::Mutex<RequestReader>>,
 }
@@ -109,6 +112,7 @@ impl<B: Backend> Call<B> {
             chooses_revisions: false,
             must_include: None,
             early_head: None,
+            direct_txn: None,
             reader,
         })
     }
@@ -185,11 +189,18 @@ impl<B: Backend> Call<B> {
             received,
             ..Usage::default()
         });
+        let waiting = (self.direct_txn.take())
+            .filter(|it| it.must_wait(self) && kv::needs_leader(&*self.front.backend, &encoded));
         let request = decode(encoded)?;
-        if let Some(head) = self.early_head.take() {
-            // The client decides how long this takes, so its request stays counted meanwhile.
+        if waiting.is_some() || self.early_head.is_some() {
+            // An election or the client decides how long this takes, so the request stays counted meanwhile.
             let _counted = reader.keep_counted(received)?;
-            head.deliver(&self.peer.connection).await?;
+            if let Some(txn) = waiting {
+                Box::pin(txn.await_leader(self)).await;
+            }
+            if let Some(head) = self.early_head.take() {
+                head.deliver(&self.peer.connection).await?;
+            }
         }
         Ok(request)
     }

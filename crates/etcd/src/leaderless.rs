@@ -35,14 +35,18 @@ impl DirectWrite {
         }
     }
 
-    /// Returns once the member knows a leader, passes its writes on, or has kept this one long enough.
-    /// The request is still unread, so it counts against its connection.
-    pub async fn await_leader<B: Backend>(self, call: &Call<B>) {
+    /// Whether the member knows no leader, and does not pass its writes on.
+    pub fn must_wait<B: Backend>(self, call: &Call<B>) -> bool {
         let Authority::Local(store) = &call.front.authority else {
-            return;
+            return false;
         };
-        let is_leaderless = || !store.hears_leader() && store.substitutes().is_none();
-        if !is_leaderless() {
+        !store.hears_leader() && store.substitutes().is_none()
+    }
+
+    /// Returns once it [need not wait](Self::must_wait), or has waited long enough. The request must count
+    /// against its connection meanwhile, as an unread one does.
+    pub async fn await_leader<B: Backend>(self, call: &Call<B>) {
+        if !self.must_wait(call) {
             return;
         }
         let patience = match self.follows_referrals {
@@ -50,7 +54,7 @@ impl DirectWrite {
             false => DELIVERY_TIMEOUT,
         };
         let deadline = Instant::now() + patience;
-        while is_leaderless() && Instant::now() < deadline {
+        while self.must_wait(call) && Instant::now() < deadline {
             sleep(POLL).await;
         }
     }

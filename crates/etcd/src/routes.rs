@@ -19,6 +19,7 @@ use crate::front::Front;
 use crate::grpc::{EarlyHead, Head, Reply, shortened};
 use crate::leaderless::DirectWrite;
 use crate::metrics::Kind::{self, Health, Other, Write};
+use crate::upstream::TXN_PATH;
 use crate::{
     admin, election, health, kv, lease, lock, peers, refill, renewals, rights, slices,
     waiting_line, watch,
@@ -48,7 +49,7 @@ pub fn routes<B: Backend>(
         front.method(Other, "/etcdserverpb.KV/RangeStream", kv::range_stream),
         front.method(Write, "/etcdserverpb.KV/Put", kv::put),
         front.method(Write, "/etcdserverpb.KV/DeleteRange", kv::delete_range),
-        front.method(Write, "/etcdserverpb.KV/Txn", kv::txn),
+        front.method(Write, TXN_PATH, kv::txn),
         front.method(Write, "/etcdserverpb.KV/Compact", kv::compact),
         front.method(Other, "/etcdserverpb.Watch/Watch", move |call| watch::watch(call, groups.clone(), old_starts.clone())),
         front.method(Write, "/etcdserverpb.Lease/LeaseGrant", lease::grant),
@@ -158,8 +159,11 @@ impl<B: Backend> Front<B> {
                         call.early_head = Some(early_head);
                     }
                     let direct = direct.filter(|_| !call.route.needs_leader);
-                    if let Some(write) = direct {
-                        write.await_leader(&call).await;
+                    match direct {
+                        // Only its request shows whether a Txn needs a leader.
+                        Some(_) if path == TXN_PATH => call.direct_txn = direct,
+                        Some(write) => write.await_leader(&call).await,
+                        None => {}
                     }
                     call.check_position().await?;
                     call.learn_rules().await?;
