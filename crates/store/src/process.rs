@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use axum::Router;
 use bytesize::ByteSize;
-use tidemark_consensus::{Config, Directory};
+use tidemark_consensus::{Config, Directory, Fatal};
 use tidemark_kv::validate::TxnLimit;
-use tidemark_net::{SecurityArgs, parse_url};
+use tidemark_net::{Listener, SecurityArgs, parse_url};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -172,6 +173,18 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
         security.dialer(),
         shutdown,
     );
+    serve(listener, routes, member).await
+}
+
+/// Serves `routes` until `member` has ended, and leaves what they hold to the end of the process.
+async fn serve(
+    listener: Listener,
+    routes: Router,
+    member: impl Future<Output = Result<(), Fatal>> + Send + 'static,
+) -> anyhow::Result<()> {
+    // They hold the whole state. Whoever dropped that last would free it object by object, which for ten
+    // million takes longer than a supervisor waits.
+    std::mem::forget(routes.clone());
     // The port outlives the member, which needs it to hand over its leadership.
     let stopped = CancellationToken::new();
     let member = async {
@@ -186,4 +199,15 @@ pub async fn run(options: Options, shutdown: CancellationToken) -> anyhow::Resul
         tidemark_net::serve(listener, routes, stopped.clone())
     )?;
     Ok(outcome?)
+}
+
+#[tokio::test]
+async fn a_member_that_stops_frees_nothing_of_its_state() {
+    let state = Arc::new(());
+    let watched = Arc::downgrade(&state);
+    let listener = tidemark_net::Security::default().bind("127.0.0.1:0");
+    let routes = Router::new().layer(axum::Extension(state));
+    let served = serve(listener.unwrap(), routes, async { Ok(()) });
+    served.await.unwrap();
+    assert!(watched.upgrade().is_some());
 }
