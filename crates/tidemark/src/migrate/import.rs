@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_history::{Record, Revision, Snapshot, Value};
 use tidemark_kv::validate::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use tidemark_mirror::restores::{NOTE_KEY, Note};
 use tidemark_mvcc::{Command, Machine, State};
 use tidemark_proto::mvccpb::KeyValue;
 use tidemark_store::restore::{Founder, Founding, Restored};
@@ -77,6 +78,7 @@ async fn found(
     };
     let (copied, leases) = copying.await.context("cannot read the source")?;
     ensure_writable(&copied)?;
+    ensure_no_reused_revisions(copied.view.head.get(&NOTE_KEY).map(|it| to_pair(it)))?;
     // What is verified has been through the format in which it will be stored.
     let mut machine = Machine::default();
     machine.restore(copied.chunks_of_head().map(Ok))?;
@@ -105,6 +107,7 @@ async fn found(
                 reached < start.0,
                 "the etcd has reached revision {reached} meanwhile: give a higher --revision"
             );
+            ensure_no_reused_revisions(etcd.get(NOTE_KEY).await?)?;
             // No member can start from the copy while its source could still take a write.
             if let Some(lone_store) = lone_store {
                 lone_store.retire().await?;
@@ -151,6 +154,17 @@ async fn copy(etcd: &Remote) -> anyhow::Result<(State, Leases)> {
     let head = Snapshot::from_sorted(Revision(extent.revision), records);
     let state = State::imported(head, &ttls).expect("every key's lease has a TTL");
     Ok((state, leases))
+}
+
+/// Each key keeps its revision, and at our store no cache remembers that a lost version may have had it too.
+fn ensure_no_reused_revisions(stored_note: Option<KeyValue>) -> anyhow::Result<()> {
+    let note = stored_note.and_then(|it| serde_json::from_slice::<Note>(&it.value).ok());
+    ensure!(
+        !note.is_some_and(|it| it.is_reused),
+        "the etcd has gone back and issued revisions again, so its caches refuse them, and after an \
+         import they would not. Restart its clients, run `tidemark accept-restore`, and import again"
+    );
+    Ok(())
 }
 
 /// An etcd with a raised limit may hold keys that the store would never let anyone write again.

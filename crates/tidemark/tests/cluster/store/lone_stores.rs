@@ -68,6 +68,35 @@ async fn an_import_moves_a_lone_store_under_writes_and_stops_it_for_good() {
 }
 
 #[tokio::test]
+async fn a_source_whose_caches_refuse_revisions_is_imported_only_once_that_is_accepted() {
+    use tidemark_mirror::restores::{NOTE_KEY, Note};
+
+    let source = stores(1, &[]).await;
+    let target = Cluster::builder().stores(3).caches(0).build();
+    let lone = &source.stores[0];
+    let accept = async || tidemark(["accept-restore", "--etcd-servers", &lone.url]).await;
+    accept().await.success();
+    let read = pb::RangeRequest {
+        key: NOTE_KEY,
+        ..Default::default()
+    };
+    let stored = lone.etcd().kv().range(read).await.unwrap().into_inner();
+    let mut note: Note = serde_json::from_slice(&stored.kvs[0].value).unwrap();
+    note.is_reused = true;
+    let write = pb::PutRequest {
+        key: NOTE_KEY,
+        value: serde_json::to_vec(&note).unwrap().into(),
+        ..Default::default()
+    };
+    lone.etcd().kv().put(write).await.unwrap();
+
+    let refused = import(lone, &target, &[]).await;
+    assert!(refused.failure().contains("tidemark accept-restore"));
+    accept().await.success();
+    import(lone, &target, &[]).await.success();
+}
+
+#[tokio::test]
 async fn a_rehearsal_or_a_cluster_at_its_address_leaves_the_lone_store_as_it_was() {
     let source = stores(1, &[]).await;
     let target = Cluster::builder().stores(3).caches(0).build();
