@@ -46,6 +46,8 @@ A clock that is wrong but above the old copy's revision goes unnoticed, as it do
 | Add the clock only while the flag is above it | The start falls back once the clock has passed the flag |
 | **Always add the flag to the clock** | Chosen. With the same settings, a later start is always higher. The store then stays ahead of the clock, and needs the flag for good |
 
+A store that starts read-only [skips only when its alarm is lowered](bugs/restarted_lone_store_overtakes_export.md).
+
 ## Tests that need a history
 
 Most tests of a cache use one process in the place of etcd or a cluster, and put an old disk under it to have revisions issued twice. With the skip most still passed, but no longer tested anything.

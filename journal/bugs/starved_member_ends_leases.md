@@ -7,7 +7,7 @@ Status: open.
 **How it shows.** One client renews 4,000 leases of 3 s once a second at a follower. With a seventieth of a core, that follower answers too few, and leases end although the client was never late.
 The client gets no answer to those renewals, so it can know.
 
-**Cause.** The renewals wait unread in their stream. The leader's own commits are prompt, so it goes on counting (`crates/store/src/expiry.rs`). A frozen member does the same to its clients.
+**Cause.** The renewals wait unread in their stream. The leader's own commits are prompt, so it goes on counting (`crates/store/src/expiry/mod.rs`). A frozen member does the same to its clients.
 
 Our resends made this far more likely. A renewal that was 250 ms late went to another member in a call of its own, which cost ten times as much as the renewal. A member that was late for want of
 processor time thus fell further behind.

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The leader answered from its last tick. It waits for a commit between ticks, and the next one counts that wait at once.
 
-**Fix.** The answer also subtracts the time since the last tick, up to the 2 s that one tick can count (`crates/store/src/expiry.rs`). When leases end has not changed.
+**Fix.** The answer also subtracts the time since the last tick, up to the 2 s that one tick can count (`crates/store/src/expiry/`). When leases end has not changed.
 
 **Test.** `time_that_the_next_tick_will_count_is_not_shown_as_left` in that file failed without the fix. The script is `bugs/scripts/time_to_live_is_overstated.py`.
 

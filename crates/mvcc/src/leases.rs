@@ -1,5 +1,7 @@
 //! Which leases exist, and which keys hang on them.
 
+use std::ops::Range;
+
 use tidemark_history::{Key, Record, Tree};
 use tidemark_kv::Error;
 
@@ -63,9 +65,17 @@ impl Leases {
 
     /// The keys on a lease, in order.
     pub fn keys(&self, id: LeaseId) -> impl Iterator<Item = &Key> {
-        let start = self.attached.partition_point(|(lease, _)| *lease < id);
-        let end = self.attached.partition_point(|(lease, _)| *lease <= id);
-        self.attached.slice(start..end).map(|(_, key)| key)
+        self.attached.slice(self.positions(id)).map(|(_, key)| key)
+    }
+
+    /// How many keys are on a lease. It takes O(log n).
+    pub fn key_count(&self, id: LeaseId) -> usize {
+        self.positions(id).len()
+    }
+
+    /// How many keys are on any lease.
+    pub fn total_key_count(&self) -> usize {
+        self.attached.len()
     }
 
     /// Whether any key on a lease begins with `prefix`.
@@ -136,6 +146,11 @@ impl Leases {
             ttl_seconds,
             stamp: self.last_stamp,
         }
+    }
+
+    fn positions(&self, id: LeaseId) -> Range<usize> {
+        let start = self.attached.partition_point(|(lease, _)| *lease < id);
+        start..self.attached.partition_point(|(lease, _)| *lease <= id)
     }
 
     fn find(&self, id: LeaseId) -> (usize, Option<Lease>) {

@@ -18,6 +18,7 @@ pub(crate) async fn answer(
     match (AlarmAction::try_from(request.action), request.alarm()) {
         (Ok(AlarmAction::Get), AlarmType::None | AlarmType::Corrupt) => {}
         (Ok(AlarmAction::Deactivate), AlarmType::Corrupt) if is_listed => {
+            member.make_postponed_skip().await?;
             member.propose(Command::ReadOnly(false)).await??;
         }
         (Ok(AlarmAction::Get | AlarmAction::Deactivate), _) => is_listed = false,

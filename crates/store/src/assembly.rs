@@ -9,7 +9,7 @@ use prometheus_client::registry::Registry;
 use tidemark_consensus::{Config, Disk, Fatal, Node};
 use tidemark_etcd::Error;
 use tidemark_mvcc::Command;
-use tidemark_net::threads::run_pooled;
+use tidemark_net::threads::{run_apart, run_pooled};
 use tidemark_net::{Caller, Dialer, Peer, monitoring};
 use tidemark_proto::tidemark::v1::departure_server::DepartureServer;
 use tidemark_proto::tidemark::v1::lone_store_server::LoneStoreServer;
@@ -113,7 +113,7 @@ pub fn assemble(
             Err(refusal) = lone_start::skip_ahead(&member, first_revision) => Err(refusal),
             never = drain => match never {},
             never = member.watch_quorum(election_timeout) => match never {},
-            never = expiry::run(&member, service.countdowns()) => match never {},
+            never = run_apart(expiry::run(member.clone(), service.countdowns())) => match never {},
             never = discarded_revisions::skip(&member) => match never {},
             never = timeline::keep_named(&member, seed) => match never {},
             never = run_pooled(keep_outlined(member.clone())) => match never {},

@@ -3,6 +3,8 @@
 //! Nobody can tell a lone store that its directory is an old copy. If it went on counting, it would issue
 //! the lost revisions again, and a client that holds one would mix the two histories. So at each restart it
 //! skips to the time in microseconds and compacts all before, and every client is told "too old".
+//! A read-only store issues no revision, and must not overtake the copy that has replaced it, so it skips
+//! only when its alarm is lowered.
 //! See journal/lone-restarts.md.
 
 use std::sync::atomic::Ordering;
@@ -33,6 +35,47 @@ impl Member {
             phase => Err(tidemark_net::not_serving(phase)),
         }
     }
+
+    /// Makes the skip that a read-only start has left out. It must come before the alarm is lowered.
+    pub async fn make_postponed_skip(&self) -> Result<(), Status> {
+        let Some(flag) = *self.postponed_skip.lock() else {
+            return Ok(());
+        };
+        let start = self.first_revision(flag);
+        let start = start.map_err(|why| Status::failed_precondition(format!("tidemark: {why}")))?;
+        self.skip_to(start).await?;
+        *self.postponed_skip.lock() = None;
+        Ok(())
+    }
+
+    /// A revision above all that were issued. It must rise with the clock, since two starts from one copy
+    /// have nothing else to tell them apart. So the flag is added to the clock, and does not replace it.
+    fn first_revision(&self, flag: FirstRevision) -> Result<Revision, Fatal> {
+        let reached = self.published.state().view.revision();
+        let clock = Revision(self.node.clock() as i64);
+        let start = clock + flag.first_revision.unwrap_or(0);
+        if start <= reached {
+            return Err(Fatal::Config(format!(
+                "a lone store restarts at the time in microseconds, which is {clock} by this machine's \
+                 clock, but it has already reached revision {reached}; correct the clock, or give it a \
+                 --first-revision above any ever issued, and keep that setting from then on"
+            )));
+        }
+        Ok(start)
+    }
+
+    async fn skip_to(&self, start: Revision) -> Result<(), Status> {
+        let reached = self.published.state().view.revision();
+        // One higher, because the state that is raised takes the revision below the target.
+        let raising = self.node.propose(Command::Raise(start + 1).encode());
+        raising.await.map_err(|error| self.refusal(error))??;
+        tracing::info!(
+            from = reached.0,
+            to = start.0 + 1,
+            "a lone store skips revisions at each restart; all clients list again"
+        );
+        Ok(())
+    }
 }
 
 /// Returns once the member may answer, or with the reason why it never may.
@@ -42,37 +85,15 @@ pub(crate) async fn skip_ahead(member: &Member, flag: FirstRevision) -> Result<(
     let serving = status.wait_for(is_serving).await;
     if serving.is_ok_and(|it| it.has_restarted_alone) {
         // An attempt that timed out may still be applied, so the state is read only before the first.
-        let reached = member.published.state().view.revision();
-        let start = first_revision(reached, Revision(member.node.clock() as i64), flag)?;
-        // One higher, because the state that is raised takes the revision below the target.
-        let raise = Command::Raise(start + 1).encode();
-        while !matches!(member.node.propose(raise.clone()).await, Ok(Ok(_))) {
-            sleep(RETRY_PAUSE).await;
+        let start = member.first_revision(flag)?;
+        if member.published.state().is_read_only {
+            *member.postponed_skip.lock() = Some(flag);
+        } else {
+            while member.skip_to(start).await.is_err() {
+                sleep(RETRY_PAUSE).await;
+            }
         }
-        tracing::info!(
-            from = reached.0,
-            to = start.0 + 1,
-            "a lone store skips revisions at each restart; all clients list again"
-        );
     }
     member.has_started.store(true, Ordering::Release);
     Ok(())
-}
-
-/// A revision above all that were issued. It must rise with the clock, since two starts from one copy
-/// have nothing else to tell them apart. So `reached` plays no part, and the flag is added to the clock.
-fn first_revision(
-    reached: Revision,
-    clock: Revision,
-    flag: FirstRevision,
-) -> Result<Revision, Fatal> {
-    let start = clock + flag.first_revision.unwrap_or(0);
-    if start <= reached {
-        return Err(Fatal::Config(format!(
-            "a lone store restarts at the time in microseconds, which is {clock} by this machine's \
-             clock, but it has already reached revision {reached}; correct the clock, or give it a \
-             --first-revision above any ever issued, and keep that setting from then on"
-        )));
-    }
-    Ok(start)
 }

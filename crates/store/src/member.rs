@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidemark_consensus::{self as consensus, ChangeError, Node, Patience, Phase};
 use tidemark_etcd::Error;
 use tidemark_history::Origin;
@@ -14,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::Status;
 
+use crate::FirstRevision;
 use crate::replica::Reply;
 use crate::values::ValueGate;
 
@@ -36,6 +38,8 @@ pub(crate) struct Member {
     pub gate: ValueGate,
     /// Set once it has served, and a lone store has skipped ahead.
     pub has_started: AtomicBool,
+    /// Set while a lone store that has restarted read-only has yet to skip ahead.
+    pub postponed_skip: Mutex<Option<FirstRevision>>,
 }
 
 impl Member {
@@ -48,6 +52,7 @@ impl Member {
             indexed: watch::Sender::new(None),
             gate: ValueGate::default(),
             has_started: AtomicBool::new(false),
+            postponed_skip: Mutex::default(),
         }
     }
 
@@ -161,7 +166,7 @@ impl Member {
         }
     }
 
-    fn refusal(&self, error: consensus::Error) -> Status {
+    pub fn refusal(&self, error: consensus::Error) -> Status {
         match error {
             consensus::Error::NoLeader => not_taken(Error::NoLeader),
             consensus::Error::Overloaded => Error::TooManyRequests.into(),

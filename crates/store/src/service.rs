@@ -63,7 +63,7 @@ pub(crate) struct Requests {
     txn_limit: TxnLimit,
     pub write_seconds: Histogram,
     pub wrong_states: Counter,
-    countdowns: Mutex<Countdowns>,
+    countdowns: Arc<Mutex<Countdowns>>,
     lease_ids: Mutex<SmallRng>,
     run_id: u64,
     substitutes: Arc<Substitutes>,
@@ -89,7 +89,7 @@ impl Service {
             member,
             write_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 15)),
             wrong_states: Counter::default(),
-            countdowns: Mutex::default(),
+            countdowns: Arc::default(),
             lease_ids: Mutex::new(SmallRng::seed_from_u64(seed)),
             run_id: SmallRng::seed_from_u64(!seed).random(),
             substitutes,
@@ -108,8 +108,8 @@ impl Service {
         _ = timeout(DRAIN_TIMEOUT, self.0.proposals.wait()).await;
     }
 
-    pub fn countdowns(&self) -> &Mutex<Countdowns> {
-        &self.0.countdowns
+    pub fn countdowns(&self) -> Arc<Mutex<Countdowns>> {
+        self.0.countdowns.clone()
     }
 }
 
@@ -545,7 +545,9 @@ impl Requests {
     }
 
     fn is_serving(&self) -> bool {
-        self.member.status.borrow().phase == Phase::Serving && !self.proposals.is_closed()
+        self.member.status.borrow().phase == Phase::Serving
+            && self.member.check_started().is_ok()
+            && !self.proposals.is_closed()
     }
 
     /// Whether a write would be quicker through another member. All pass the leader.

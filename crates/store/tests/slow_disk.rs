@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use axum::{Extension, Router};
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::{BoxFuture, join_all};
 use rand::RngExt;
 use tidemark_consensus::{Config, Disk, File, MemoryDisk};
@@ -17,8 +18,8 @@ use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::etcdserverpb::request_op::Request;
 use tidemark_proto::etcdserverpb::{
-    Compare, LeaseGrantRequest, LeaseLeasesRequest, PutRequest, RangeRequest, RequestOp,
-    StatusRequest, TxnRequest,
+    Compare, LeaseGrantRequest, LeaseKeepAliveRequest, LeaseLeasesRequest, PutRequest,
+    RangeRequest, RequestOp, StatusRequest, TxnRequest,
 };
 use tidemark_proto::tidemark::v1::OrderRequest;
 use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
@@ -383,6 +384,76 @@ async fn leases_still_end_on_a_disk_that_is_always_slow() {
     member.grant(10).await;
     sleep(Duration::from_secs(25)).await;
     assert!(!member.has_lease().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leases_do_not_end_while_slow_commits_keep_their_renewals_unread() {
+    const LEASES: i64 = 20_000;
+    let disk = MemoryDisk::default();
+    let mut member = Member::start(&disk, 1).await;
+    let grants = (1..=LEASES).map(|id| {
+        let mut leases = member.lease.clone();
+        async move { leases.lease_grant(LeaseGrantRequest { id, ttl: 8 }).await }
+    });
+    let granted = futures::stream::iter(grants).buffer_unordered(500);
+    granted.map(Result::unwrap).count().await;
+    disk.set_sync_delay(Duration::from_secs(1));
+    let renewals = futures::stream::iter(1..=LEASES).map(|id| LeaseKeepAliveRequest { id });
+    let answers = member.lease.lease_keep_alive(renewals).await.unwrap();
+    let answers = answers
+        .into_inner()
+        .map(|it| assert_eq!(it.unwrap().ttl, 8));
+    assert_eq!(answers.count().await, LEASES as usize);
+
+    // Without the crowd, slow commits count in full again.
+    sleep(Duration::from_secs(60)).await;
+    assert!(!member.has_lease().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leases_that_run_out_together_end_a_few_thousand_keys_at_a_time() {
+    let disk = MemoryDisk::default();
+    let mut member = Member::start(&disk, 1).await;
+    // The last lease is a session's.
+    for (id, keys) in (1..).zip([128; 120].into_iter().chain([1])) {
+        let grant = LeaseGrantRequest { id, ttl: 5 };
+        member.lease.lease_grant(grant).await.unwrap();
+        let puts = (0..keys).map(|nth| RequestOp {
+            request: Some(Request::RequestPut(PutRequest {
+                key: format!("/{id}/{nth}").into(),
+                lease: id,
+                ..Default::default()
+            })),
+        });
+        let txn = TxnRequest {
+            success: puts.collect(),
+            ..Default::default()
+        };
+        member.kv.txn(txn).await.unwrap();
+    }
+    disk.set_sync_delay(Duration::from_millis(20));
+    let count = RangeRequest {
+        key: "/".into(),
+        range_end: "0".into(),
+        count_only: true,
+        serializable: true,
+        ..Default::default()
+    };
+    let mut left = 120 * 128 + 1;
+    for _ in 0..1000 {
+        sleep(Duration::from_millis(10)).await;
+        let now_left = member
+            .kv
+            .range(count.clone())
+            .await
+            .unwrap()
+            .get_ref()
+            .count;
+        assert!(left - now_left <= 4000, "from {left} to {now_left} at once");
+        assert!(now_left == left || now_left % 128 == 0, "the session waits");
+        left = now_left;
+    }
+    assert_eq!(left, 0);
 }
 
 #[tokio::test(start_paused = true)]

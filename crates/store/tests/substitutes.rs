@@ -12,8 +12,9 @@ use tidemark_mvcc::Machine;
 use tidemark_net::{Listener, Security, SecurityArgs};
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::lease_client::LeaseClient;
+use tidemark_proto::etcdserverpb::request_op::Request::RequestRange;
 use tidemark_proto::etcdserverpb::{
-    LeaseGrantRequest, LeaseKeepAliveRequest, PutRequest, RangeRequest,
+    LeaseGrantRequest, LeaseKeepAliveRequest, PutRequest, RangeRequest, RequestOp, TxnRequest,
 };
 use tidemark_proto::tidemark::v1::OrderRequest;
 use tidemark_proto::tidemark::v1::operator_client::OperatorClient;
@@ -148,6 +149,70 @@ async fn a_member_that_keeps_another_history_takes_no_write_that_is_passed_on() 
     let outcome = timeout(Duration::from_secs(1), restored.put()).await;
     assert!(!matches!(outcome, Ok(Ok(()))), "it was acknowledged");
     assert!(!stranger.holds_the_write().await);
+}
+
+#[tokio::test]
+async fn a_write_waits_while_a_lone_store_skips_ahead() {
+    let (disk, (port, url)) = (MemoryDisk::default(), listen());
+    let first = Member::start(port, config(&[("a", &url)], 1), disk.clone());
+    assert!(!first.holds_the_write().await);
+
+    let (disk, (port, url)) = (disk.copy(), listen());
+    disk.set_sync_delay(Duration::from_millis(200));
+    let restarted = Member::start(port, config(&[("a", &url)], 2), disk.clone());
+    let read = RangeRequest {
+        key: "/written".into(),
+        ..Default::default()
+    };
+    // The skip is one sync long, so a starved machine may miss it. Then the write is merely late.
+    while (restarted.kv.clone().range(read.clone()).await)
+        .is_err_and(|it| !it.message().contains("skipping ahead"))
+    {
+        sleep(Duration::from_millis(1)).await;
+    }
+    disk.set_sync_delay(Duration::ZERO);
+    restarted.put().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_member_without_a_leader_keeps_only_the_txns_that_need_one_waiting() {
+    let [(a, url_a), (b, url_b)] = [(); 2].map(|()| listen());
+    let mut listed = [("a", &*url_a), ("b", &url_b)];
+    let [mut alone, other] = [(1, a), (2, b)].map(|(seed, port)| {
+        let member = Member::start(port, config(&listed, seed), MemoryDisk::default());
+        listed.rotate_left(1);
+        member
+    });
+    assert!(!alone.holds_the_write().await && !other.holds_the_write().await);
+    drop(other);
+    let reading = |serializable| TxnRequest {
+        success: vec![RequestOp {
+            request: Some(RequestRange(RangeRequest {
+                key: "/written".into(),
+                serializable,
+                ..Default::default()
+            })),
+        }],
+        ..Default::default()
+    };
+    // Only a member that knows no leader refers etcd's Go client to another.
+    loop {
+        let mut request = tonic::Request::new(reading(false));
+        (request.metadata_mut()).insert("client-api-version", "3.6".parse().unwrap());
+        if (alone.kv.txn(request).await).is_err_and(|it| tidemark_net::is_referral(&it)) {
+            break;
+        }
+    }
+    let mut kv = alone.kv.clone();
+    let two_reads = async {
+        for _ in 0..2 {
+            alone.kv.txn(reading(true)).await.unwrap();
+        }
+    };
+    tokio::select! {
+        outcome = kv.txn(reading(false)) => panic!("it waited no longer than they did: {outcome:?}"),
+        () = two_reads => {}
+    }
 }
 
 fn needing_leader<T>(message: T) -> tonic::Request<T> {

@@ -5,6 +5,7 @@
 
 mod bulk;
 mod copied_path;
+mod difference;
 mod excerpt;
 mod fingerprint;
 mod lookup;

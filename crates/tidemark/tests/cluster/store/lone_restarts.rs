@@ -55,6 +55,31 @@ async fn a_lone_store_that_is_ahead_of_the_clock_restarts_only_at_a_revision_tha
     assert!(store.etcd().put("/b", "").await > 2 * AHEAD);
 }
 
+/// An export leaves it so, with an etcd that counts just above it.
+#[tokio::test]
+async fn a_read_only_lone_store_skips_only_when_its_alarm_is_lowered() {
+    use pb::alarm_request::AlarmAction::{self, Activate, Deactivate};
+
+    let cluster = stores(1, &[]).await;
+    let store = &cluster.stores[0];
+    let alarm = async |action: AlarmAction| {
+        let request = pb::AlarmRequest {
+            action: action.into(),
+            member_id: 0,
+            alarm: pb::AlarmType::Corrupt.into(),
+        };
+        store.etcd().maintenance().alarm(request).await.unwrap();
+    };
+    let last = store.etcd().put("/a", "").await;
+    alarm(Activate).await;
+    store.kill();
+    store.start();
+    assert_eq!(agreed_contents(&cluster.stores).await.1, last);
+    alarm(Deactivate).await;
+    assert!(too_old(&store.etcd(), last).await > last + 1);
+    assert!(store.etcd().put("/b", "").await > last + 2);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn caches_follow_a_restarted_lone_store_and_tell_their_watchers_to_list_again() {
     const ON_N1: &str = "/api/v1/pods?fieldSelector=spec.nodeName=n1";
