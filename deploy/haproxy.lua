@@ -19,6 +19,9 @@ local PERIODS_ALONE = 32
 -- A cache closes a connection that has shown no certificate after 10 s.
 local CONNECTION_LIFETIME_MS = 5000
 local TIMEOUT_SECONDS = 12
+-- A kube-apiserver gets this long for a handshake, and again for an answer. A leader has 10 s to renew its lease.
+local APISERVER_TIMEOUT_SECONDS = 4
+local APISERVER_PERIOD_MS = 1000
 -- Linux repeats a dial ever more slowly, so a machine that returns is found sooner by a new one.
 local REDIAL_TIMEOUT_SECONDS = 1
 -- An answer that takes this much longer than the quickest has met a full link, which holds further dials.
@@ -96,9 +99,14 @@ local function follow_answer(cache, share, took_ms)
     allow_dials(cache, cache.more)
 end
 
+-- Only a connection that has been answered can tell silence, so it stays while another awaits its first answer.
+local function must_stay(cache)
+    return cache.kept_connections < PROBES and not is_finished()
+end
+
 local function keep_asking(cache, socket)
     local began, is_first = now_ms(), true
-    while math.abs(now_ms() - began) < CONNECTION_LIFETIME_MS or is_first do
+    while math.abs(now_ms() - began) < CONNECTION_LIFETIME_MS or is_first or must_stay(cache) do
         -- The first may lie behind a storm of dials, so its delay says nothing.
         if not is_first then
             await_turn(cache)
@@ -111,8 +119,10 @@ local function keep_asking(cache, socket)
         local has_answered, share = ask(socket)
         cache.wait = nil
         if not has_answered then
+            cache.kept_connections = cache.kept_connections - (is_first and 0 or 1)
             return core.msleep(REDIAL_MS)
         end
+        cache.kept_connections = cache.kept_connections + (is_first and 1 or 0)
         cache.has_answered, cache.is_silent, cache.is_unheard = true, false, false
         set_listening(cache, true)
         -- At the first answer, the cache may have yet to hear from the other balancers that share it.
@@ -121,6 +131,7 @@ local function keep_asking(cache, socket)
         end
         is_first = false
     end
+    cache.kept_connections = cache.kept_connections - 1
 end
 
 local function probe(cache, is_scout)
@@ -177,6 +188,24 @@ local function close_older_connections_of_control_plane(cache)
     for _, server in pairs(section and core.get_info().Stopping == 1 and section.servers or {}) do
         if server:get_addr() == cache.server:get_addr() then
             server:shut_sess()
+        end
+    end
+end
+
+-- The same for a kube-apiserver that a client of that file has fallen back to. One that refuses the dial is stopping,
+-- and may still finish its writes, so only a timeout counts.
+local function watch_apiserver_after_reload(server)
+    while not is_finished() do
+        core.msleep(APISERVER_PERIOD_MS)
+        if core.get_info().Stopping == 1 and server:get_stats().scur > 0 then
+            local host, port = server:get_addr():match("^(.*):(%d+)$")
+            local socket, began = core.tcp(), now_ms()
+            socket:settimeout(APISERVER_TIMEOUT_SECONDS)
+            local has_answered = socket:connect_ssl(host, tonumber(port)) and ask(socket)
+            socket:close()
+            if not has_answered and now_ms() - began > APISERVER_TIMEOUT_SECONDS * 1000 // 2 then
+                server:shut_sess()
+            end
         end
     end
 end
@@ -297,7 +326,7 @@ core.register_init(function()
     for name, server in pairs(core.backends.listening.servers) do
         local cache = {
             server = server, limits = {}, lowered = {},
-            kept_part = 1, listening_since = 0, last_turn = 0, usual_more = 0, is_unheard = true,
+            kept_part = 1, listening_since = 0, last_turn = 0, usual_more = 0, kept_connections = 0, is_unheard = true,
         }
         for _, server_name in ipairs({ name, "starting-" .. name }) do
             local carrier = core.backends.caches.servers[server_name]
@@ -306,6 +335,12 @@ core.register_init(function()
         caches[name] = cache
         for number = 1, PROBES do
             core.register_task(function() probe(cache, number == 1) end)
+        end
+    end
+    local control_plane = core.backends["control-plane"]
+    for name, server in pairs(control_plane and control_plane.servers or {}) do
+        if name:find("^apiserver") then
+            core.register_task(function() watch_apiserver_after_reload(server) end)
         end
     end
     core.register_task(watch_silences)

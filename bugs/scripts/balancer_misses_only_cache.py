@@ -33,7 +33,8 @@ def check(rig):
         .read_text()
         .replace("/etc/haproxy", str(Path("deploy").resolve()))
         .replace("10.0.0.10:7420", f"127.0.0.1:{BALANCER}")
-        .replace("abns@tidemark", f"abns@tidemark-{BASE}")
+        .replace("127.64.0.1:7420", f"127.64.0.1:{BALANCER}")
+        .replace("127.64.0.2:7420", f"127.64.0.2:{BALANCER}")
     )
     for i, port in enumerate(CACHES):
         config = config.replace(f"10.0.0.{4 + i}:7420", f"127.0.0.1:{port}")

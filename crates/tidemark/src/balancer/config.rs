@@ -1,7 +1,7 @@
 //! Fills in deploy/haproxy.cfg, which stays the one place where the balancer's rules are written.
 
 use std::io::{Write, stdout};
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::ensure;
 
@@ -12,6 +12,8 @@ use crate::config::REQUEST;
 
 const EXAMPLE: &str = include_str!("../../../../deploy/haproxy.cfg");
 const EXAMPLE_LUA: &str = "/etc/haproxy/haproxy.lua";
+/// Where the example's HAProxy talks to itself.
+const EXAMPLE_INTERNAL: [&str; 2] = ["127.64.0.1:7420", "127.64.0.2:7420"];
 /// The example's section for clients ends before this.
 const NEXT_SECTION: &str = "\n# This carries no clients.";
 
@@ -58,11 +60,12 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
 }
 
 fn render(options: &Options) -> String {
-    // Several balancers may run on one machine, and a reload must find the same names.
-    let suffix = (options.listen.to_string()).replace(|it: char| !it.is_alphanumeric(), "-");
+    let mut example = EXAMPLE.to_owned();
+    for (from, to) in (EXAMPLE_INTERNAL.iter()).zip(internal_addresses(options.listen)) {
+        example = example.replace(from, &to.to_string());
+    }
     let mut text = String::new();
-    for line in EXAMPLE.split_inclusive('\n') {
-        let line = line.replace("abns@tidemark-", &format!("abns@tidemark-{suffix}-"));
+    for line in example.split_inclusive('\n') {
         if line.contains("cache-1") {
             text.extend((1..).zip(&options.caches).map(|(nth, cache)| {
                 // The example's own words go first, so that no address of the caller's is taken for one.
@@ -84,6 +87,20 @@ fn render(options: &Options) -> String {
         }
         _ => text,
     }
+}
+
+/// Two addresses on loopback that follow from `listen`, because several balancers may run on one machine.
+/// They have its port, which no other program can hold for all addresses.
+fn internal_addresses(listen: SocketAddr) -> [SocketAddr; 2] {
+    const FIRST: Ipv4Addr = Ipv4Addr::new(127, 64, 1, 0);
+    /// A prime, so that every part of the address counts.
+    const PAIRS: u128 = 4_194_301;
+    let host = match listen.ip() {
+        IpAddr::V4(host) => host.to_ipv6_mapped(),
+        IpAddr::V6(host) => host,
+    };
+    let first = FIRST.to_bits() + 2 * (host.to_bits() % PAIRS) as u32;
+    [first, first + 1].map(|bits| (Ipv4Addr::from_bits(bits), listen.port()).into())
 }
 
 /// kube-apiserver rejects the header that caches get, so it has a section of its own.
@@ -112,4 +129,14 @@ backend {name}
 {}",
         String::from_iter(servers)
     )
+}
+
+#[test]
+fn balancers_on_one_machine_share_no_internal_address() {
+    let listens =
+        "10.0.0.10:1 10.0.0.10:2 10.0.0.11:1 10.64.0.10:1 0.0.0.0:1 [::]:1 [fd00::a00:a]:1";
+    let all = (listens.split(' ')).flat_map(|it| internal_addresses(it.parse().unwrap()));
+    let all = std::collections::HashSet::<SocketAddr>::from_iter(all);
+    assert_eq!(all.len(), 14);
+    assert!(all.iter().all(|it| it.ip().is_loopback()));
 }
