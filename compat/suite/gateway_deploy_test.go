@@ -42,6 +42,9 @@ func TestGatewayRunsAsItsStaticPodSaysAndExportsWhatItsAlertsRead(t *testing.T) 
 		files+"etcd/ca.crt", plane.Store.CA, files+"apiserver-etcd-client.crt", plane.Store.Cert, files+"apiserver-etcd-client.key", plane.Store.Key,
 		files+"tidemark-serving.", plane.File("server."), files, plane.File("")+"/")
 	cache.Argv = cache.Argv[:1]
+	for _, variable := range container.Env {
+		cache.Argv = append([]string{"env", variable.Name + "=" + here.Replace(variable.Value)}, cache.Argv...)
+	}
 	for _, argument := range container.Args {
 		cache.Argv = append(cache.Argv, here.Replace(argument))
 	}

@@ -30,9 +30,11 @@ spec:
         - --upstream-ca=/etc/kubernetes/pki/etcd/ca.crt
         - --upstream-cert=/etc/kubernetes/pki/apiserver-etcd-client.crt
         - --upstream-key=/etc/kubernetes/pki/apiserver-etcd-client.key
-        - --state-dir=/var/lib/tidemark-cache
         # To the container's log, which the kubelet rotates.
         - --audit-log-path=-
+      env:
+        # As a flag, it would stop an image of 0.7.0.
+        - {name: TIDEMARK_STATE_DIR, value: /var/lib/tidemark-cache}
       livenessProbe:
         httpGet: {scheme: HTTPS, host: 127.0.0.1, port: 7443, path: /livez}
         timeoutSeconds: 15

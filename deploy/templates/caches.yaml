@@ -9,8 +9,15 @@
   {{- $pod := $object.spec.template.spec }}
   {{- $cache := first $pod.containers }}
   {{- $flags := list }}
+  {{- /* The cache refuses a flag that is given twice, so the operator's replaces the manifest's. */}}
+  {{- $given := list }}
+  {{- range $.Values.flags }}
+    {{- $given = append $given (first (splitList "=" (toString .))) }}
+  {{- end }}
   {{- range $cache.args }}
-    {{- $flags = append $flags (ternary (replace "0.0.0.0" "[::]" .) . $.Values.ipv6) }}
+    {{- if not (has (first (splitList "=" .)) $given) }}
+      {{- $flags = append $flags (ternary (replace "0.0.0.0" "[::]" .) . $.Values.ipv6) }}
+    {{- end }}
   {{- end }}
   {{- $_ := mustMergeOverwrite $cache (dict "image" $image "args" (concat $flags $.Values.flags)) }}
   {{- $_ := set $cache "resources" $.Values.resources }}

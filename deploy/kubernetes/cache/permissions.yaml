@@ -55,7 +55,7 @@ spec:
       nonResourceRules:
         - {nonResourceURLs: ["*"], verbs: ["*"]}
 ---
-# Each health check and each new connection asks for /version. If other callers' load could hold it up,
+# Each health check and each new connection asks for /version or /api. If other callers' load could hold it up,
 # the cache would take a busy kube-apiserver for a dead one. Likewise, a custom resource's events wait
 # for a list of its CRD and of its APIService, and reviews for a get of an APIService.
 apiVersion: flowcontrol.apiserver.k8s.io/v1
@@ -70,4 +70,4 @@ spec:
       resourceRules:
         - {apiGroups: [apiextensions.k8s.io, apiregistration.k8s.io], resources: ["*"], verbs: [get, list], clusterScope: true}
       nonResourceRules:
-        - {nonResourceURLs: [/version], verbs: [get]}
+        - {nonResourceURLs: [/version, /api], verbs: [get]}
