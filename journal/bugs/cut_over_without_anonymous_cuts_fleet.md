@@ -10,6 +10,6 @@ Status: fixed. No release had it.
 
 **Fix.** Both checks take 401 for well, so there they show only that kube-apiserver runs. They do not take 403, which a starting one may answer.
 Before each node's connections are closed, every route in use must have a server that has passed a check, or the reload stops after 10 s. The way back needs no cache, and 100% needs no kube-apiserver.
-By then HAProxy has reloaded, so new connections fail until the operator acts. In a file of the operator's own, one usable server anywhere is enough.
+The command has since come to [try the servers before it reloads](reload_loads_file_without_servers.md), too. In a file of the operator's own, one usable server anywhere is enough.
 
 **Test.** `bugs/scripts/cut_over_without_anonymous_cuts_fleet.py`, `TestAFleetMovesToTheCachesInStepsAndBackWithNoRelist`, and `only_the_routes_in_use_need_a_server_that_has_passed_a_check` in `crates/tidemark`.

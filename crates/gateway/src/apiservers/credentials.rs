@@ -105,6 +105,15 @@ impl Credentials {
         })
     }
 
+    /// For connections that carry no request, whatever kind of user the kubeconfig has.
+    pub fn for_handshakes(mut kubeconfig: Kubeconfig) -> anyhow::Result<Self> {
+        kubeconfig.token = Some(String::new());
+        Self::new(Contents {
+            kubeconfig,
+            proxy: None,
+        })
+    }
+
     pub fn is_api_only(&self) -> bool {
         self.contents.proxy.is_none()
     }

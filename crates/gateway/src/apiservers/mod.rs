@@ -22,6 +22,7 @@ mod standing;
 mod startup;
 mod tls_end;
 mod unknown_headers;
+mod unverified;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -52,6 +53,8 @@ pub use self::pinned::Pinned;
 pub use self::process::Lineup;
 pub use self::server::{Answer, Connection, JSON, OUR_MARK, Query, Server};
 pub use self::spread::{Link, SPREAD, Spread};
+pub use self::tls_end::ensure_tls_ends_at;
+pub use self::unverified::connect_unverified;
 use crate::Options;
 use crate::kinds::Wire;
 use crate::refusal::Refusal;

@@ -13,23 +13,23 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
+use arc_swap::ArcSwap;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{ResolvesClientCert, Resumption};
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::pki_types::CertificateDer;
 use rustls::sign::CertifiedKey;
-use rustls::{
-    CertificateError, CipherSuite, DigitallySignedStruct, Error, NamedGroup, SignatureScheme,
-};
-use tidemark_net::Io;
+use rustls::{CertificateError, CipherSuite, Error, NamedGroup, SignatureScheme};
+use tidemark_net::{Io, Security};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
+use super::credentials::Credentials;
 use super::server::CONNECT_TIMEOUT;
-use super::{CHECK_INTERVAL, Lane, Server, Subjects};
+use super::unverified::Unverified;
+use super::{CHECK_INTERVAL, Kubeconfig, Lane, Server, Subjects};
 
 const LOOPBACK_NAME: &str = "apiserver-loopback-client";
 /// An address may lead to several balancers, so a refusal stands until this many checks in a row have passed.
@@ -92,6 +92,16 @@ impl Finding {
             (_, None) => Self::Unknown,
         }
     }
+}
+
+/// Fails where a cache with only the Kubernetes API would refuse `url`.
+pub async fn ensure_tls_ends_at(url: &str, kubeconfig: Kubeconfig) -> anyhow::Result<()> {
+    let credentials = Arc::new(ArcSwap::from_pointee(Credentials::for_handshakes(
+        kubeconfig,
+    )?));
+    let mut server = Server::new(url, Security::default(), credentials, Arc::default())?;
+    server.tls_end = Some(TlsEnd::default());
+    server.ensure_tls_ends_there().await
 }
 
 impl Server {
@@ -171,8 +181,10 @@ impl Server {
             let stream = self.unchecked_handshake(&credentials, config).await?;
             return recorder.greeting(stream).await;
         }
-        let algorithms = config.crypto_provider().signature_verification_algorithms;
-        let verifier = LoopbackSubject(algorithms.supported_schemes());
+        let verifier = Unverified {
+            provider: config.crypto_provider().clone(),
+            check: check_loopback_subject,
+        };
         config
             .dangerous()
             .set_certificate_verifier(Arc::new(verifier));
@@ -289,49 +301,15 @@ impl ResolvesClientCert for RequestRecorder {
 
 /// Looks only at the subject. No authority signs that certificate, and the check guards against a mistake in
 /// the set-up, not against an attacker.
-#[derive(Debug)]
-struct LoopbackSubject(Vec<SignatureScheme>);
-
-impl ServerCertVerifier for LoopbackSubject {
-    fn verify_server_cert(
-        &self,
-        leaf: &CertificateDer,
-        _: &[CertificateDer],
-        _: &ServerName,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, Error> {
-        let (_, leaf) =
-            x509_parser::parse_x509_certificate(leaf).or(Err(CertificateError::BadEncoding))?;
-        let mut names = leaf.subject().iter_common_name();
-        let name = names.next().and_then(|it| it.as_str().ok());
-        // The time of its making follows the name. A proxy that makes a certificate for any name adds none.
-        match name.and_then(|it| it.split_once('@')) {
-            Some((LOOPBACK_NAME, _)) => Ok(ServerCertVerified::assertion()),
-            _ => Err(CertificateError::NotValidForName.into()),
-        }
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        Ok(HandshakeSignatureValid::assertion())
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        Ok(HandshakeSignatureValid::assertion())
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.clone()
+fn check_loopback_subject(leaf: &CertificateDer) -> Result<(), Error> {
+    let (_, leaf) =
+        x509_parser::parse_x509_certificate(leaf).or(Err(CertificateError::BadEncoding))?;
+    let mut names = leaf.subject().iter_common_name();
+    let name = names.next().and_then(|it| it.as_str().ok());
+    // The time of its making follows the name. A proxy that makes a certificate for any name adds none.
+    match name.and_then(|it| it.split_once('@')) {
+        Some((LOOPBACK_NAME, _)) => Ok(()),
+        _ => Err(CertificateError::NotValidForName.into()),
     }
 }
 

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::apiservers::handshake::start_http2;
-use crate::apiservers::{AS_FRONT_PROXY, JSON, Kubeconfig, client_config};
+use crate::apiservers::{AS_FRONT_PROXY, JSON, Kubeconfig, client_config, ensure_tls_ends_at};
 use crate::protobuf::{text, unwrap_envelope};
 
 /// kube-apiserver ends a request that is no watch after a minute.
@@ -82,6 +82,11 @@ impl Access {
 }
 
 impl Client {
+    /// Fails if a balancer ends TLS on the way, which a cache with only the Kubernetes API refuses.
+    pub async fn check_where_tls_ends(&self) -> anyhow::Result<()> {
+        ensure_tls_ends_at(&self.url, Kubeconfig::read(&self.kubeconfig)?).await
+    }
+
     /// Fails unless this certificate may name the user `tidemark`, as a cache does with it.
     pub async fn check_front_proxy(
         &self,

@@ -4,3 +4,4 @@ mod client;
 pub mod verify;
 
 pub use self::client::{Access, Client, status_of};
+pub use crate::apiservers::connect_unverified;

@@ -1,6 +1,7 @@
 //! `tidemark balancer`: sets HAProxy up for the caches, and moves a running fleet to them and back.
 
 mod config;
+mod new_file;
 mod reload;
 mod routes;
 

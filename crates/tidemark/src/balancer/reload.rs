@@ -17,6 +17,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use tidemark_net::resolve_address;
 
+use super::new_file::try_servers;
 use super::routes::route_without_server;
 use crate::config::REQUEST;
 
@@ -151,6 +152,10 @@ async fn reload(socket: &Path) -> anyhow::Result<Vec<u32>> {
         reloads(&before).is_some(),
         "--master-socket is not that of HAProxy's master process, which its -S names"
     );
+    match read_new_configuration(socket, &before).await {
+        Ok(configuration) => await_new_servers(&configuration).await?,
+        Err(why) => tracing::warn!("the new servers can be checked only after the reload: {why:#}"),
+    }
     // The master starts anew, so it may answer neither this nor the next questions.
     _ = ask(socket, "reload").await;
     let reloading = async {
@@ -164,10 +169,50 @@ async fn reload(socket: &Path) -> anyhow::Result<Vec<u32>> {
     let after = timeout(PATIENCE, reloading).await;
     let after = after.context("HAProxy has not come back from its reload")?;
     ensure!(
-        ids_under("# workers", &after) != ids_under("# workers", &before),
+        has_new_worker(&before, &after),
         "HAProxy has refused its new configuration, and nobody was moved: see its log"
     );
     Ok(ids_under("# old workers", &after))
+}
+
+/// The files that the master will read again, as one text.
+async fn read_new_configuration(socket: &Path, processes: &str) -> anyhow::Result<String> {
+    const FILES: &str = "HAPROXY_CFGFILES";
+    let worker = all_workers(processes).next().context("it has no worker")?;
+    let answer = ask(socket, &format!("@!{worker} show env {FILES}")).await?;
+    let files = answer.trim().strip_prefix(&format!("{FILES}="));
+    let files = files.context("HAProxy does not name its files")?;
+    let master = processes.lines().find_map(|it| it.split_once(" master "));
+    let (master, _) = master.context("it has no master")?;
+    let read = |file| {
+        let path = Path::new(&format!("/proc/{}/cwd", master.trim())).join(file);
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {file}"))?;
+        Ok(text + "\n")
+    };
+    files.split(';').map(read).collect()
+}
+
+async fn await_new_servers(configuration: &str) -> anyhow::Result<()> {
+    let deadline = Instant::now() + PATIENCE_WITH_CHECKS;
+    while let Err(why) = try_servers(configuration).await {
+        if Instant::now() >= deadline {
+            return Err(why.context(
+                "HAProxy was not reloaded, and nobody was moved. Mend its new file, or put the earlier one back",
+            ));
+        }
+        sleep(RELOAD_POLL).await;
+    }
+    Ok(())
+}
+
+/// Both are answers to `show proc`. After a refused reload, HAProxy 3.2 counts the worker that goes on as an old one.
+fn has_new_worker(before: &str, after: &str) -> bool {
+    let is_new = |id: &u32| all_workers(before).all(|earlier| earlier != *id);
+    ids_under("# workers", after).iter().any(is_new)
+}
+
+fn all_workers(processes: &str) -> impl Iterator<Item = u32> {
+    (["# workers", "# old workers"].into_iter()).flat_map(|heading| ids_under(heading, processes))
 }
 
 /// The master's count of them in `show proc`.
@@ -194,4 +239,29 @@ fn address(line: &str, name: &str) -> Option<SocketAddr> {
     let (host, port) = value.rsplit_once(':')?;
     let host: IpAddr = host.parse().ok()?;
     Some((host.to_canonical(), port.parse().ok()?).into())
+}
+
+#[test]
+fn only_a_worker_that_was_not_there_before_shows_that_a_reload_has_worked() {
+    // HAProxy 3.2.0's answers, without their first line.
+    let started = "\
+29381           master          0 [failed: 0]   0d00h00m02s     3.2.0-e134140d2
+# workers
+29383           worker          0               0d00h00m02s     3.2.0-e134140d2
+";
+    let refused = "\
+29381           master          1 [failed: 1]   0d00h00m02s     3.2.0-e134140d2
+# workers
+# old workers
+29383           worker          1               0d00h00m02s     3.2.0-e134140d2
+";
+    let reloaded = "\
+29381           master          3 [failed: 0]   0d00h00m05s     3.2.0-e134140d2
+# workers
+29603           worker          0               0d00h00m00s     3.2.0-e134140d2
+";
+    assert!(!has_new_worker(started, refused) && !has_new_worker(refused, refused));
+    assert!(has_new_worker(started, reloaded) && has_new_worker(refused, reloaded));
+    // After a refusal, 2.6 lists its worker as before.
+    assert!(!has_new_worker(started, started));
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 /// The section of deploy/haproxy.cfg for clients.
-const CACHES: &str = "caches";
+pub const CACHES: &str = "caches";
 /// Its server that only holds dials while no cache listens.
 const OUTAGE: &str = "outage";
 /// The kube-apiservers' section while the caches get a share of the clients.
@@ -20,14 +20,20 @@ pub fn route_without_server(statistics: &str) -> Option<&'static str> {
     let rows = Vec::from_iter(lines.map(|it| Row::from_iter(columns.clone().zip(it.split(',')))));
     let rows_of = |section| (rows.iter()).filter(move |it| it.get("pxname") == Some(&section));
     let has = |section| rows_of(section).next().is_some();
-    let used: &[&str] = match (has(ALL_DIRECT), has(CACHES), has(SOME_DIRECT)) {
+    match routes_in_use(has) {
+        [] => (!rows.iter().any(is_usable)).then_some("any section"),
+        used => (used.iter().copied()).find(|section| !rows_of(section).any(is_usable)),
+    }
+}
+
+/// The sections that get clients, in a configuration that `has` some. None are known in an operator's own.
+pub fn routes_in_use(has: impl Fn(&'static str) -> bool) -> &'static [&'static str] {
+    match (has(ALL_DIRECT), has(CACHES), has(SOME_DIRECT)) {
         (true, ..) => &[ALL_DIRECT],
         (_, true, true) => &[SOME_DIRECT, CACHES],
         (_, true, false) => &[CACHES],
-        // The file is the operator's own, whose routes we do not know.
-        (_, false, _) => return (!rows.iter().any(is_usable)).then_some("any section"),
-    };
-    (used.iter().copied()).find(|section| !rows_of(section).any(is_usable))
+        (_, false, _) => &[],
+    }
 }
 
 fn is_usable(row: &Row) -> bool {

@@ -1,4 +1,6 @@
-//! Checks each of kube-apiserver's etcd servers, with kube-apiserver's own certificate.
+//! Checks kube-apiserver's etcd servers and their fellow members, with kube-apiserver's own certificate.
+
+use std::collections::{HashSet, VecDeque};
 
 use anyhow::{Context, anyhow};
 use tidemark_mirror::{check_members, check_version};
@@ -28,10 +30,23 @@ pub async fn check(flags: &Flags, findings: &mut Findings) {
         Ok(security) => security,
         Err(why) => return findings.problem(&format!("cannot use the files for etcd: {why:#}")),
     };
-    for url in flags.get("etcd-servers").unwrap_or_default().split(',') {
+    let servers = flags.get("etcd-servers").unwrap_or_default().split(',');
+    // With kubeadm, kube-apiserver names only its own node's member, but a cache uses them all.
+    let (mut waiting, mut asked) = (
+        VecDeque::from_iter(servers.map(String::from)),
+        HashSet::new(),
+    );
+    while let Some(url) = &waiting.pop_front() {
+        if !asked.insert(url.clone()) {
+            continue;
+        }
         let outcome = check_server(&security, url).await;
         let is_suitable = outcome.is_ok();
-        findings.check(outcome);
+        findings.check(outcome.map(|(version, members)| {
+            let upstream = members.join(",");
+            waiting.extend(members);
+            format!("{url} is etcd {version}. Give each cache --upstream {upstream}")
+        }));
         let metrics = fetch(&security, url, "/metrics").await;
         if is_suitable && !metrics.is_ok_and(|(status, _)| status.is_success()) {
             findings.note(&format!("{url} serves no metrics at that port, so caches take some restarts of etcd for rollbacks, and their clients list again"));
@@ -39,7 +54,8 @@ pub async fn check(flags: &Flags, findings: &mut Findings) {
     }
 }
 
-async fn check_server(security: &Security, url: &str) -> anyhow::Result<String> {
+/// Returns its release, and a client URL of each member.
+async fn check_server(security: &Security, url: &str) -> anyhow::Result<(String, Vec<String>)> {
     let asking = async {
         let channel = security.dialer().channel(url)?;
         let mut maintenance = MaintenanceClient::new(channel.clone());
@@ -63,8 +79,5 @@ async fn check_server(security: &Security, url: &str) -> anyhow::Result<String> 
         .members
         .iter()
         .flat_map(|it| it.client_ur_ls.first());
-    let upstream = Vec::from_iter(urls.map(String::as_str)).join(",");
-    Ok(format!(
-        "{url} is etcd {version}. Give each cache --upstream {upstream}"
-    ))
+    Ok((version, urls.cloned().collect()))
 }

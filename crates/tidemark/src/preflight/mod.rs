@@ -17,6 +17,9 @@ const OLDEST_MINOR: u32 = 29;
 pub struct Options {
     #[command(flatten)]
     access: Access,
+    /// Do not check that TLS ends at kube-apiserver, since the caches will have this flag too
+    #[arg(long)]
+    balancer_passes_tcp: bool,
 }
 
 /// Prints each finding as it is made.
@@ -54,10 +57,12 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         }
         Some(_) => {
             findings.note("kube-apiserver's certificates are not on this machine, so they and etcd were not checked");
+            check_api_only(&options, &apiserver, &mut findings).await;
             "Run this again on a control-plane node. If you cannot, caches with only the Kubernetes API fit: see docs/managed-kubernetes.md."
         }
         None => {
             findings.note("kube-apiserver shows its flags neither at /flagz nor in a pod, so its certificates and etcd were not checked");
+            check_api_only(&options, &apiserver, &mut findings).await;
             "On a managed cluster, caches with only the Kubernetes API fit: see docs/managed-kubernetes.md. On your own, turn on kube-apiserver's gate ComponentFlagz and run this again."
         }
     };
@@ -74,6 +79,13 @@ fn check_release(release: &str) -> anyhow::Result<String> {
         "kube-apiserver is {release:?}, and a cache needs 1.{OLDEST_MINOR} or later. Upgrade Kubernetes"
     );
     Ok(format!("kube-apiserver {release} serves HTTP/2"))
+}
+
+async fn check_api_only(options: &Options, apiserver: &Client, findings: &mut Findings) {
+    if !options.balancer_passes_tcp {
+        let fact = "TLS from here ends at kube-apiserver. A pod's way may differ, and its cache checks that";
+        findings.check((apiserver.check_where_tls_ends().await).map(|()| fact.into()));
+    }
 }
 
 /// A cache speaks for its callers with this certificate, and is itself the user `tidemark` by it.
