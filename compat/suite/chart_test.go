@@ -48,7 +48,7 @@ func TestTheChartRunsACacheThatRenewsItsCertificateAndFillsTheDashboard(t *testi
 	install := func() string {
 		harness.MustRun(t, "", "env", "HOME="+t.TempDir(), harness.Tool("helm"), "--kubeconfig", harness.Kubeconfig(t, plane.URL(), plane.Admin),
 			"upgrade", "--install", "tidemark", harness.InRepository("deploy"), "--namespace", namespace, "--create-namespace",
-			"--set", "image=any,prometheus.serviceAccount.namespace=default,prometheus.serviceAccount.name=prometheus")
+			"--set", "image=any,flags={--audit-log-path=-},prometheus.serviceAccount.namespace=default,prometheus.serviceAccount.name=prometheus")
 		return sure(core.ConfigMaps(namespace).Get(t.Context(), "tidemark", metav1.GetOptions{})).Data["ca.crt"]
 	}
 	authority := install()
@@ -121,9 +121,11 @@ func TestTheChartRunsACacheThatRenewsItsCertificateAndFillsTheDashboard(t *testi
 		}
 		for _, panel := range dashboard.Panels {
 			for _, target := range panel.Targets {
-				var data struct{ Result []any }
+				type sample struct{ Value [2]any }
+				var data struct{ Result []sample }
 				err := ask("query?query="+url.QueryEscape(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m")), &data)
-				if err != nil || len(data.Result) == 0 {
+				// A quantile is NaN for a series with no recent sample, but some series must have a number.
+				if err != nil || !slices.ContainsFunc(data.Result, func(it sample) bool { return it.Value[1] != "NaN" }) {
 					return fmt.Errorf("%s shows nothing: %v", target.Expr, err)
 				}
 			}
@@ -139,6 +141,9 @@ func TestPrometheusStillFindsTheAPIServersOnceTheServiceLeadsToTheCaches(t *test
 	cluster.Kubectl("apply -f " + harness.InRepository("deploy/kubernetes/service.yaml"))
 	assert.Equal(t, "10.0.0.10", cluster.Kubectl(`get endpointslices -l kubernetes.io/service-name=kubernetes
 		-o jsonpath={.items[*].endpoints[?(@.conditions.ready==true)].addresses[*]}`))
+
+	// kube-apiserver owns the slice of that name, and the last one empties it as it stops.
+	assert.Empty(t, cluster.Kubectl(`get endpointslice kubernetes -o jsonpath={.endpoints[?(@.conditions.ready==true)]}`))
 
 	// Every target is dropped, so nothing dials those addresses.
 	ask := startPrometheus(t, nil, fmt.Sprintf(`scrape_configs:

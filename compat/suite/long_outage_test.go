@@ -182,7 +182,7 @@ func TestGatewayResumesAfterALongOutage(t *testing.T) {
 			}
 			fromEtcd := func() int64 {
 				_, metrics := fetch(t, z.client, "GET", z.cache+"/metrics", "")
-				assert.NotContains(t, metrics, "tidemark_cache_expired_total{")
+				assert.NotRegexp(t, `tidemark_cache_expired_total\S* [1-9]`, metrics)
 				events, _ := strconv.ParseInt(regexp.MustCompile(`\ntidemark_cache_backfilled_events_total (\d+)`).FindStringSubmatch(metrics)[1], 10, 64)
 				return events
 			}

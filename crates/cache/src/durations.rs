@@ -14,7 +14,7 @@ use prometheus_client::metrics::MetricType;
 use tidemark_clients::{Forwarded, verb_and_resource};
 use tidemark_net::threads::{SHARDS, own_shard};
 
-/// In seconds. Kubernetes' objectives lie at 1, 5 and 30. The encoder takes the last for infinity.
+/// In seconds. Kubernetes' objectives lie at 1, 5 and 30. Prometheus needs the last for any quantile.
 const BOUNDS: [f64; 13] = [
     0.001,
     0.0025,
@@ -28,20 +28,20 @@ const BOUNDS: [f64; 13] = [
     5.0,
     10.0,
     30.0,
-    f64::MAX,
+    f64::INFINITY,
 ];
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Durations([Shard; SHARDS]);
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 #[repr(align(128))]
 struct Shard(Mutex<Vec<(Labels, Buckets)>>);
 
 /// A verb and a way.
 type Labels = (&'static str, &'static str);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Buckets {
     sum: Duration,
     counts: [u64; BOUNDS.len()],
@@ -113,4 +113,15 @@ impl EncodeMetric for Durations {
     fn metric_type(&self) -> MetricType {
         MetricType::Histogram
     }
+}
+
+#[test]
+fn the_last_bucket_is_the_one_that_prometheus_needs_for_a_quantile() {
+    let (durations, mut text) = (Durations::default(), String::new());
+    durations.add(("list", "memory"), Duration::from_secs(31));
+    let mut registry = prometheus_client::registry::Registry::default();
+    registry.register("seconds", "Waits", durations);
+    prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+    let is_last = |line: &str| line.contains(r#"le="+Inf""#) && line.ends_with(" 1");
+    assert!(text.lines().any(is_last), "{text}");
 }

@@ -12,10 +12,23 @@ use tokio::time::Instant;
 /// Each cause is logged at most this often, since a whole fleet may meet it at once.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
 pub struct Expiries {
     pub counts: Family<[(&'static str, &'static str); 1], Counter>,
     logged_at: Mutex<HashMap<Expiry, Instant>>,
+}
+
+impl Default for Expiries {
+    /// Each cause starts at 0, because Prometheus sees no rise in a series' first value.
+    fn default() -> Self {
+        let counts = Family::default();
+        for expiry in Expiry::ALL {
+            drop(counts.get_or_create(&[("cause", expiry.label())]));
+        }
+        Self {
+            counts,
+            logged_at: Mutex::default(),
+        }
+    }
 }
 
 impl Expiries {
@@ -49,4 +62,11 @@ fn a_flood_of_one_cause_is_logged_rarely_and_hides_no_other() {
     let logged = (0..25).filter(|&second| expiries.is_due(Expiry::Window, at(second)));
     assert_eq!(Vec::from_iter(logged), [0, 10, 20]);
     assert!(expiries.is_due(Expiry::Compacted, at(25)));
+}
+
+#[test]
+fn a_cause_has_its_series_before_its_first_count() {
+    let counts = Expiries::default().counts;
+    let count = counts.get(&[("cause", "compacted")]).map(|it| it.get());
+    assert_eq!(count, Some(0));
 }

@@ -322,6 +322,10 @@ impl Collector for Exporter {
                 &total.expiries.counts,
             ),
         ];
+        // The alerts read these, and Prometheus sees no rise in a series' first value.
+        for reason in ["Expired", "TooManyRequests"] {
+            drop(total.refusals.get_or_create(&[("reason", reason)]));
+        }
         metrics.iter().try_for_each(|(name, help, metric)| {
             let name = format!("tidemark_cache_{name}");
             metric.encode(encoder.encode_descriptor(&name, help, None, metric.metric_type())?)

@@ -28,6 +28,21 @@ pub enum Expiry {
 }
 
 impl Expiry {
+    /// Every cause.
+    pub const ALL: [Self; 11] = [
+        Self::Window,
+        Self::SlowReader,
+        Self::StartedOver,
+        Self::Compacted,
+        Self::SparingEtcd,
+        Self::FetchFailed,
+        Self::SplitRevision,
+        Self::OtherHistory,
+        Self::Redefined,
+        Self::UnreadableValue,
+        Self::LatePage,
+    ];
+
     /// Its name in metrics and in the log.
     pub fn label(self) -> &'static str {
         match self {
