@@ -42,4 +42,4 @@ A first draft made a new connection for each question, since a TLS port closed a
 
 The goals of 5 and 8 s were missed then, because the other caches needed about 10 s more. [A second watch](lost-machines.md) has since removed that wait.
 
-A cache that freezes in the moment between a new connection and its first answer is left to the keepalives and the clients' pings. That moment comes every 5 s, and lasts a round trip.
+A cache that freezes while none of the three connections has been answered is left to the keepalives and the clients' pings. The balancer [now keeps an answered one](bugs/balancer_keeps_frozen_full_cache.md) until the others have been, or until the cache closes it after 10 s.

@@ -13,4 +13,4 @@ Moving only its task, to the threads for handshakes, was not enough: the run tha
 
 **Test.** `a_balancers_kept_check_is_answered_while_the_threads_that_serve_are_busy` in `net`. Five later storms on one or two busy cores had no such line.
 
-**Cost.** The balancer no longer cuts a cache whose serving threads hang while its others run. Only 256 such connections move at a time, and none on a port without TLS.
+**Cost.** The balancer no longer cut a cache whose serving threads hung, until [a later fix](balancer_keeps_cache_with_hung_threads.md). Only 256 such connections move at a time, and none on a port without TLS.

@@ -63,6 +63,8 @@ pub(crate) struct Capacity {
     /// For connections over the limit, until they have been refused or moved to `members`.
     overflow: Semaphore,
     members: Semaphore,
+    /// How many of `overflow` may stay for a balancer's checks. Anybody can ask those, so most may not.
+    checks: Semaphore,
     /// How many served connections each named caller has. No count is zero.
     held: Mutex<HashMap<Caller, usize>>,
     /// How many served connections have yet to show a certificate.
@@ -77,11 +79,13 @@ pub(crate) static CAPACITY: LazyLock<Capacity> = LazyLock::new(|| {
     let for_own_use = (reserved / 2).max(LEAST_FOR_OWN_USE.min(descriptors / 2));
     let limit = descriptors - for_own_use - reserved / 2;
     let for_members = FOR_MEMBERS.min(reserved / 4);
+    let overflow = reserved / 2 - for_members;
     Capacity {
         limit,
         served: Semaphore::new(limit),
-        overflow: Semaphore::new(reserved / 2 - for_members),
+        overflow: Semaphore::new(overflow),
         members: Semaphore::new(for_members),
+        checks: Semaphore::new(overflow / 4),
         held: Mutex::default(),
         greeting: AtomicUsize::new(0),
     }
@@ -189,6 +193,11 @@ impl Capacity {
 
     pub fn open(&self) -> usize {
         self.limit - self.served.available_permits()
+    }
+
+    /// The right of a connection over the limit to stay for a balancer's checks.
+    pub fn seat_for_checks(&'static self) -> Option<SemaphorePermit<'static>> {
+        self.checks.try_acquire().ok()
     }
 
     pub fn is_overflow_full(&self) -> bool {

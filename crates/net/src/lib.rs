@@ -30,6 +30,7 @@ mod http2;
 mod inherited;
 mod limits;
 mod link_delay;
+mod liveness;
 pub mod monitoring;
 mod not_serving;
 mod opening;

@@ -27,6 +27,7 @@ use crate::accept::{self, Accepted};
 use crate::dials::Dials;
 use crate::greeting::{Greeter, Speaking};
 use crate::http2::{self, Respond};
+use crate::liveness::{is_balancers_check, silent_while_hung};
 use crate::monitoring::HEALTH_PATHS;
 use crate::over_limit::{self, OverLimit};
 use crate::preface::Sniffed;
@@ -118,7 +119,7 @@ pub async fn serve(
             false => Names::Local,
         });
     let port = Arc::new(Port {
-        service: refuse_foreign_pages(service, names),
+        service: silent_while_hung(refuse_foreign_pages(service, names)),
         greeter: Arc::new(Greeter {
             tls: listener.tls.clone(),
             is_open: listener.is_open,
@@ -304,7 +305,9 @@ fn health_checks_only(
     refuse: impl FnOnce(&Request<Body>) -> Response<Full<Bytes>>,
 ) -> Responding {
     let peer: &Peer = (request.extensions().get()).expect("every request has a peer");
-    peer.connection.close_gracefully();
+    if !is_balancers_check(&request) {
+        peer.connection.close_gracefully();
+    }
     if HEALTH_PATHS.contains(&request.uri().path()) {
         service.respond(request)
     } else {

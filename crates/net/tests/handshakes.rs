@@ -85,6 +85,34 @@ fn a_balancers_kept_check_is_answered_while_the_threads_that_serve_are_busy() {
     assert_eq!(ask(), "HTTP/1.1 200 OK");
 }
 
+#[test]
+fn a_balancers_kept_check_is_not_answered_while_the_threads_that_serve_hang() {
+    use std::io::{Read, Write};
+
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(1).enable_all().build().unwrap();
+    let (address, _) = runtime.block_on(async { start(&[kx_group::X25519], "h2") });
+    let mut socket = std::net::TcpStream::connect(address).unwrap();
+    let mut is_answered = |seconds| {
+        (socket.set_read_timeout(Some(Duration::from_secs(seconds)))).unwrap();
+        let question = b"HEAD /livez HTTP/1.1\r\nHost: cache\r\n\r\n";
+        socket.write_all(question).unwrap();
+        socket.read(&mut [0; 1024]).is_ok_and(|length| length > 0)
+    };
+    assert!(is_answered(30));
+
+    let (_release, released) = std::sync::mpsc::channel::<()>();
+    let (tell, is_busy) = std::sync::mpsc::channel();
+    runtime.spawn(async move {
+        tell.send(()).unwrap();
+        _ = released.recv();
+    });
+    is_busy.recv().unwrap();
+    assert!(is_answered(30));
+    std::thread::sleep(Duration::from_secs(4));
+    assert!(!is_answered(2));
+}
+
 #[tokio::test]
 async fn every_usual_offer_of_key_exchanges_is_taken_in_one_round_trip() {
     use kx_group::{SECP256R1, SECP384R1, X25519, X25519MLKEM768};

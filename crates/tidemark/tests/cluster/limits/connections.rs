@@ -269,6 +269,45 @@ async fn a_full_server_answers_probes_and_scrapes_with_its_usual_checks() {
     }
 }
 
+/// The shipped balancer judges only a connection's later questions, and would not notice a freeze.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_cache_keeps_the_connection_of_a_balancers_checks() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let cluster = Cluster::builder().tls().build();
+    let cache = &cluster.caches[0];
+    (cache.limits.lock()).push((Resource::Nofile, FEW_DESCRIPTORS));
+    for node in cluster.nodes() {
+        node.start();
+    }
+    cluster.ready().await;
+    let readers =
+        ["a", "b"].map(|name| cluster.credentials(&Subject::client(name, &[Role::Reader])));
+    let _clients = idle_clients(cache, &readers);
+    until_full(cache).await;
+    let ask = async |socket: &mut tokio::net::TcpStream, request: &str| {
+        let (request, mut answer) = (
+            format!("{request} HTTP/1.1\r\nHost: cache\r\n\r\n"),
+            [0; 1024],
+        );
+        socket.write_all(request.as_bytes()).await.ok()?;
+        socket.read(&mut answer).await.ok()?;
+        str::from_utf8(&answer[9..12]).ok()?.parse::<u16>().ok()
+    };
+    // On a starved machine, the first may take longer to arrive than a full server waits for it.
+    until(
+        "answers on a connection that is over the limit",
+        async || {
+            let address = cache.url.replace("https://", "");
+            let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
+            ask(&mut socket, "HEAD /livez").await == Some(200)
+                && ask(&mut socket, "HEAD /livez").await == Some(200)
+                && ask(&mut socket, "GET /readyz").await == Some(429)
+        },
+    )
+    .await;
+}
+
 #[tokio::test]
 async fn connections_that_never_begin_their_handshake_leave_room_for_clients_with_certificates() {
     let cluster = Cluster::builder().caches(0).tls().build();
