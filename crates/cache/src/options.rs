@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::ensure;
+use clap::builder::ArgPredicate::IsPresent;
 use tidemark_kube::TenantPath;
 use tidemark_net::SecurityArgs;
 
@@ -83,20 +85,53 @@ pub struct Options {
 }
 
 impl Options {
-    /// With no `--upstream`, a cache has only the Kubernetes API.
-    pub(crate) fn choose_mode(&mut self) -> anyhow::Result<()> {
+    /// clap could not say why a flag is refused, nor tell the mode of a cache in a pod.
+    fn check_flags(&self) -> anyhow::Result<()> {
+        let gateway = &self.gateway;
+        if !gateway.is_on() {
+            ensure!(
+                gateway.apiservers.is_empty(),
+                "with --upstream, --apiservers needs --kubeconfig"
+            );
+            ensure!(
+                gateway.shutdown_delay_duration.is_none(),
+                "with --upstream, --shutdown-delay-duration needs --kubeconfig"
+            );
+            return Ok(());
+        }
+        ensure!(
+            !self.settings.mirror.edge,
+            "--edge cannot be used with --kubeconfig: only a full cache stands in front of kube-apiserver"
+        );
+        ensure!(
+            self.etcd_listen.is_none(),
+            "--etcd-listen cannot be used with --kubeconfig, because that port would go round RBAC and the audit log: serve etcd's clients from another cache"
+        );
+        ensure!(
+            self.denied.denied.is_none() || gateway.kubeconfig.is_none(),
+            "--denied cannot be used with --kubeconfig, because Kubernetes decides who may connect there"
+        );
+        ensure!(
+            self.limits.is_none(),
+            "--limits cannot be used with --kubeconfig, because kube-apiserver's FlowSchemas apply there: `tidemark limit --flow-schema` prints one"
+        );
+        Ok(())
+    }
+
+    /// With no `--upstream`, a cache has only the Kubernetes API. It fails if a flag does not fit the mode.
+    pub fn choose_mode(&mut self) -> anyhow::Result<()> {
         self.gateway.is_api_only = self.settings.mirror.upstream.is_empty();
         let has_api = self.gateway.kubeconfig.is_some()
             || std::env::var_os("KUBERNETES_SERVICE_HOST").is_some();
-        anyhow::ensure!(
+        ensure!(
             has_api || !self.gateway.is_api_only,
             "--upstream is required, except with --kubeconfig or in a pod"
         );
-        anyhow::ensure!(
+        ensure!(
             self.collections.is_none() || !self.gateway.is_api_only,
             "--collections needs --upstream"
         );
-        Ok(())
+        self.check_flags()
     }
 
     /// kube-apiserver puts a slash before its `--etcd-prefix`, so a cache in front of it does too.
@@ -151,10 +186,10 @@ pub struct Settings {
     pub max_watches: usize,
     /// How long a client may leave a watch unread before it is disconnected. The default is --stall-timeout if that is given
     // Buffers hide minutes of a slow watcher's progress. See journal/bugs/steady_python_watcher_is_dropped.md.
-    #[arg(long, default_value = "10m", default_value_if("stall_timeout", clap::builder::ArgPredicate::IsPresent, None), value_name = "DURATION", value_parser = positive_duration)]
+    #[arg(long, default_value = "10m", default_value_if("stall_timeout", IsPresent, None), value_name = "DURATION", value_parser = positive_duration)]
     pub watch_stall_timeout: Option<Duration>,
-    /// How long a client may leave a list unread before it is disconnected (60s with --kubeconfig)
-    #[arg(long, default_value = "30s", default_value_if("kubeconfig", clap::builder::ArgPredicate::IsPresent, "60s"), value_name = "DURATION", value_parser = positive_duration)]
+    /// How long a client may leave a list unread before it is disconnected. The default is 30s unless the cache is in front of kube-apiserver
+    #[arg(long, default_value = "60s", default_value_ifs([("kubeconfig", IsPresent, "60s"), ("upstream", IsPresent, "30s")]), value_name = "DURATION", value_parser = positive_duration)]
     pub stall_timeout: Duration,
     /// The longest that a watcher with bookmarks stays before it is asked to reconnect, which
     /// evens out the load behind a balancer
@@ -184,7 +219,7 @@ pub struct Settings {
 /// To kube-apiserver a zero means "never". Taken at its word here, it would mean "at once".
 fn positive_duration(text: &str) -> anyhow::Result<Duration> {
     let duration = tidemark_net::parse_duration(text)?;
-    anyhow::ensure!(
+    ensure!(
         !duration.is_zero(),
         "0 does not turn this off: give a long time instead"
     );
@@ -205,16 +240,38 @@ pub enum Gzip {
     Never,
 }
 
-#[test]
-fn in_front_of_kube_apiserver_a_prefix_begins_with_a_slash() {
+#[cfg(test)]
+fn parse(flags: &str) -> Options {
     #[derive(clap::Parser)]
     struct Command {
         #[command(flatten)]
         options: Options,
     }
+    let line = format!("cache --listen=a:1 {flags}");
+    <Command as clap::Parser>::parse_from(line.split_whitespace()).options
+}
+
+#[test]
+fn a_cache_in_a_pod_waits_for_slow_readers_as_long_as_kube_apiserver() {
+    let manifest = include_str!("../../../deploy/kubernetes/cache/deployment.yaml");
+    let flags = (manifest.lines()).filter_map(|line| line.trim().strip_prefix("- "));
+    let flags = flags.filter(|it| it.starts_with("--") && !it.starts_with("--listen"));
+    let in_pod = Vec::from_iter(flags).join(" ");
+    for (flags, list) in [
+        (&*in_pod, 60),
+        ("--upstream=b:1 --kubeconfig=a", 60),
+        ("--upstream=b:1", 30),
+    ] {
+        let settings = parse(flags).settings;
+        assert_eq!(settings.stall_timeout.as_secs(), list, "{flags}");
+        assert_eq!(settings.watch_stall_timeout, Some(Duration::from_secs(600)));
+    }
+}
+
+#[test]
+fn in_front_of_kube_apiserver_a_prefix_begins_with_a_slash() {
     let root = |flags: &str| {
-        let line = format!("cache --listen=a:1 --upstream=b:1 {flags}");
-        let mut options = <Command as clap::Parser>::parse_from(line.split(' ')).options;
+        let mut options = parse(&format!("--upstream=b:1 {flags}"));
         options.complete_prefix();
         options.root().to_owned()
     };

@@ -49,18 +49,6 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     options.choose_mode()?;
     options.complete_prefix();
     let shutdown = CancellationToken::new();
-    anyhow::ensure!(
-        !options.settings.mirror.edge || !options.gateway.is_on(),
-        "--edge cannot be used with --kubeconfig: only a full cache stands in front of kube-apiserver"
-    );
-    anyhow::ensure!(
-        options.etcd_listen.is_none() || !options.gateway.is_on(),
-        "--etcd-listen cannot be used with --kubeconfig, because that port would go round RBAC and the audit log: serve etcd's clients from another cache"
-    );
-    anyhow::ensure!(
-        options.denied.denied.is_none() || options.gateway.kubeconfig.is_none(),
-        "--denied cannot be used with --kubeconfig, because Kubernetes decides who may connect there"
-    );
     let security = options.security.load()?;
     security.deny(&options.denied)?;
     anyhow::ensure!(
@@ -70,10 +58,6 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
         "without TLS, any local program could use the rights of --upstream-cert: give the cache --ca, --cert and --key, or allow that with --insecure"
     );
     let catalog = read_catalog(&options)?;
-    anyhow::ensure!(
-        options.limits.is_none() || !options.gateway.is_on(),
-        "--limits cannot be used with --kubeconfig, because kube-apiserver's FlowSchemas apply there: `tidemark limit --flow-schema` prints one"
-    );
     let clients = Clients::new(options.limits.clone())?;
     // Before anything slow: a client that is held is served sooner than one that is refused.
     let mut listener = security.bind(options.listen.as_str())?;
@@ -182,7 +166,7 @@ pub async fn run(mut options: Options, told_to_stop: CancellationToken) -> anyho
     let stopping = async {
         told_to_stop.cancelled().await;
         if gateway.is_some() {
-            tokio::time::sleep(options.gateway.shutdown_delay_duration).await;
+            tokio::time::sleep(options.gateway.shutdown_delay()).await;
         }
         let grace = options.shutdown_watch_termination_grace_period;
         cache.hand_over(&steering, grace).await;

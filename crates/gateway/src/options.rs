@@ -42,12 +42,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE", requires_all = ["kubeconfig", "upstream"])]
     pub proxy_client_key: Option<PathBuf>,
     /// The kube-apiservers to spread over [default: the kubeconfig's server]
-    #[arg(
-        long,
-        value_name = "URL,..",
-        value_delimiter = ',',
-        requires = "kubeconfig"
-    )]
+    #[arg(long, value_name = "URL,..", value_delimiter = ',')]
     pub apiservers: Vec<String>,
     /// kube-apiserver's flag of this name, for one that does not show it at /flagz and has no other
     /// authorizers. The cache then applies their rules itself, which spares a review for each read
@@ -86,9 +81,9 @@ pub struct Options {
     #[command(flatten)]
     pub audit_log_rotation: crate::audit::Rotation,
     /// How long the cache goes on serving after SIGTERM, while /readyz fails so that balancers notice.
-    /// Only with --kubeconfig
-    #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = tidemark_net::parse_duration, requires = "kubeconfig")]
-    pub shutdown_delay_duration: Duration,
+    /// Only in front of kube-apiserver [default: 3s]
+    #[arg(long, value_name = "DURATION", value_parser = tidemark_net::parse_duration)]
+    pub shutdown_delay_duration: Option<Duration>,
 }
 
 fn a_few_seconds(text: &str) -> anyhow::Result<Duration> {
@@ -98,6 +93,11 @@ fn a_few_seconds(text: &str) -> anyhow::Result<Duration> {
 }
 
 impl Options {
+    /// `--shutdown-delay-duration`, or its default.
+    pub fn shutdown_delay(&self) -> Duration {
+        (self.shutdown_delay_duration).unwrap_or(Duration::from_secs(3))
+    }
+
     /// Whether the cache stands in front of kube-apiserver.
     pub fn is_on(&self) -> bool {
         self.kubeconfig.is_some() || self.is_api_only

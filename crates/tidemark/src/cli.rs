@@ -181,10 +181,16 @@ impl Cli {
     /// Parses the flags, the environment and the file, or exits with the reason.
     pub fn from_process() -> Self {
         let arguments = std::env::args_os().collect();
-        match config::complete(Self::command(), arguments, &config::environment()) {
-            Ok(arguments) => Self::parse_from(arguments),
-            Err(error) => clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}\n")).exit(),
-        }
+        let arguments = config::complete(Self::command(), arguments, &config::environment());
+        let checked = arguments.map(Self::parse_from).and_then(|mut cli| {
+            if let Command::Cache(options) = &mut cli.command {
+                options.choose_mode()?;
+            }
+            Ok(cli)
+        });
+        checked.unwrap_or_else(|error| {
+            clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}\n")).exit()
+        })
     }
 
     /// What a process that this one starts with `argv` will make of it.

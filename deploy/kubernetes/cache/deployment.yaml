@@ -38,8 +38,6 @@ spec:
             - --ca=/var/run/tidemark/ca.crt
             - --cert=/var/run/tidemark/tidemark.crt
             - --key=/var/run/tidemark/tidemark.key
-            # As kube-apiserver.
-            - --stall-timeout=60s
             # The provider's audit log lacks the reads that the cache answers.
             - --audit-log-path=-
           ports:

@@ -1,5 +1,7 @@
 //! The files under `deploy/` fit the binary.
 
+mod reloads;
+
 use std::io::Write;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
@@ -93,8 +95,37 @@ async fn in_front_of_kube_apiserver_no_port_goes_round_rbac() {
         error.contains("--etcd-listen") && error.contains("RBAC"),
         "{error}"
     );
+    // The example's file of limits is refused after that port, which the example therefore leaves closed.
     let error = run(&[]).await;
-    assert!(error.contains("cannot read /no/such/ca.crt"), "{error}");
+    assert!(error.contains("--limits cannot be used"), "{error}");
+}
+
+#[test]
+fn a_flag_that_does_not_fit_the_mode_is_a_usage_error_and_a_pod_needs_no_kubeconfig() {
+    let (alone, in_front) = ("--upstream=a:1", "--upstream=a:1 --kubeconfig=a");
+    for (mode, flag, is_refused) in [
+        (in_front, "--edge", true),
+        (in_front, "--etcd-listen=a:1", true),
+        (in_front, "--limits=a", true),
+        (in_front, "--denied=a", true),
+        (alone, "--apiservers=a:1", true),
+        (alone, "--shutdown-delay-duration=3s", true),
+        ("", "--apiservers=a:1", false),
+        ("", "--shutdown-delay-duration=3s", false),
+    ] {
+        // The certificates are the first thing to be opened once every setting is accepted.
+        let line = format!("cache --listen=a:1 --ca=/no/such --cert=a --key=a {mode} {flag}");
+        let mut cache = Command::new(env!("CARGO_BIN_EXE_tidemark"));
+        cache.env("KUBERNETES_SERVICE_HOST", "127.0.0.1");
+        let output = cache.args(line.split_whitespace()).output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        let (code, named) = match is_refused {
+            true => (2, flag.split('=').next().unwrap()),
+            false => (1, "/no/such"),
+        };
+        assert_eq!(output.status.code(), Some(code), "{line}: {error}");
+        assert!(error.contains(named), "{line}: {error}");
+    }
 }
 
 /// Tests and benchmarks use the script, which also takes an inherited socket. Users get the command's file.
@@ -113,14 +144,25 @@ async fn the_script_and_the_command_print_the_same_rules_for_the_balancer() {
     let command = ["balancer", "config", "--listen", listen, "--caches", &list];
     let of_command = tidemark(command).await.success();
     // Each names its internal sockets, and the place of the Lua file, in its own way.
+    let is_internal = |word: &str| word.starts_with("127.") && !word.starts_with("127.0.");
     let rules = |text: &str| {
-        let is_shared = |word: &&str| !word.contains("abns@") && !word.contains("haproxy.lua");
+        let is_shared = |word: &&str| !is_internal(word) && !word.contains("haproxy.lua");
         let rule = |line: &str| Vec::from_iter(line.split(' ').filter(is_shared)).join(" ");
         Vec::from_iter(text.lines().map(rule))
     };
     let of_script = String::from_utf8(of_script.stdout).unwrap();
     assert!(of_script.contains(caches[1]), "{of_script}");
     assert_eq!(rules(&of_script), rules(&of_command));
+}
+
+/// Runs the file `haproxy.cfg` of the cluster's directory.
+fn spawn_haproxy(cluster: &Cluster, flags: &[&str]) -> Process {
+    let mut haproxy = Command::new("setpriv");
+    // Debian installs it there, and only root has that on its PATH.
+    haproxy.env("PATH", std::env::var("PATH").unwrap() + ":/usr/sbin");
+    haproxy.args(["--pdeathsig", "KILL", "haproxy", "-db", "-n", "100", "-f"]);
+    haproxy.arg(cluster.path().join("haproxy.cfg")).args(flags);
+    Process::spawn(&mut haproxy, &cluster.path().join("haproxy.log"))
 }
 
 /// Runs the file that we ship before the cluster's one cache. Returns its address, and a client of it.
@@ -146,11 +188,7 @@ async fn start_balancer_before(cluster: &Cluster, caches: [&str; 3]) -> (Process
         [global.into_bytes(), config.unwrap().stdout].concat(),
     )
     .unwrap();
-    let mut haproxy = Command::new("setpriv");
-    // Debian installs it there, and only root has that on its PATH.
-    haproxy.env("PATH", std::env::var("PATH").unwrap() + ":/usr/sbin");
-    haproxy.args(["--pdeathsig", "KILL", "haproxy", "-db", "-n", "100", "-f"]);
-    let haproxy = Process::spawn(haproxy.arg(file), &cluster.path().join("haproxy.log"));
+    let haproxy = spawn_haproxy(cluster, &[]);
     let security = cluster.administrator.load().unwrap();
     let client = Http::new(&security, &format!("{scheme}://{listen}"));
     until("the balancer", async || {
