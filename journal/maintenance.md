@@ -38,3 +38,33 @@ By hand, on loopback, the store wrote again 0.15 s after a crashed member was st
 The same worked with members of 0.7.0.
 
 `others_restart_after_a_crash_while_a_member_is_suspended` kills either member, and both, under writes. The suspended one returns once with its data and once without.
+
+## Who a peer is
+
+The argument above missed that the member has one id on its disk and another in the cluster, and that five members are not three. Model testers found six bugs in 0.8.0 for those reasons. Three rules came of them:
+
+1. A process is the member with its id, or else the one at its URL, unless that has another name (`Membership::identify`). [Its peers judge it as it judges itself](bugs/suspended_member_overrule_is_ignored.md).
+2. A link [lasts while its peer calls](bugs/suspended_founder_splits_the_store.md), and a call for another id [does not restart it](bugs/suspended_member_with_slow_lookups_never_returns.md). Raft's messages and recovery's polls still go by id alone.
+3. A fifth voter [waits for the first three](recovery.md#growing-past-what-old-disks-know).
+
+Keeping the id through a suspension would remove the first two problems, but not for a member that is replaced at its own URL, nor for disks that 0.8.0 has left.
+
+## Seeded tests
+
+The seeded tests of changing members had no overrules, and a dial there nearly always took less than a tick. They also put back no pair of disks that listed four voters or fewer.
+`random_operators/maintenance.rs` suspends members of three and five, and gives each machine's dials up to 0.4 s. One kind of run then cuts the power and puts back as many old disks as the promise allows. The other overrules a suspended member.
+
+Each fix was switched off in turn, with the change that its patch in `crates/sim/sabotage/consensus` makes. This many of 24 seeds failed, with both kinds of run added up:
+
+| Planted bug | Seeds |
+| --- | --- |
+| `call-back-lasts-one-tick` | 11, and some in each kind |
+| `every-call-restarts-the-dial` | 12, and 6 in each kind |
+| `peer-is-known-by-id-alone` | 5 |
+| `leader-stays-unnamed` | 6 |
+| `fifth-voter-waits-for-nobody` | 12, which is every run with five members and old disks |
+
+These runs and the scripted tests in `suspensions.rs` take 26 s of one core. With no bug planted, seeds 0 to 119 of the first kind pass. Of the second, 25, 51 and 112 fail in their set-up: the member is stopped within
+milliseconds of the founding, before its disk names the history, so it cannot be overruled. A pause after the founding should mend the test.
+
+The scripted test of slow dials at first passed without its fix. The member returned so soon that the others still dialled its old id.
