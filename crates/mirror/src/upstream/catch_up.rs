@@ -4,10 +4,9 @@
 //! watch only a thousand. One watch then gains little on a busy etcd, and holds up its writes for long.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, future};
 use tidemark_history::Revision;
 use tonic::transport::Channel;
 
@@ -21,14 +20,6 @@ const MAX_SEGMENT_BYTES: usize = 32 << 20;
 const MAX_PASS_BYTES: usize = 80 << 20;
 /// The same in revisions, for the largest values and for the smallest.
 const MAX_PASS_REVISIONS: (i64, i64) = (20_000, 50_000);
-
-/// etcd's passes are at least 100 ms apart. A link that is this quiet before a batch was waiting for one.
-pub const PAUSE_BETWEEN_PASSES: Duration = Duration::from_millis(60);
-
-/// Ends a catch-up at a segment of over [`MAX_SEGMENT_BYTES`].
-#[derive(Debug, thiserror::Error)]
-#[error("a segment is too large to hold")]
-pub struct SegmentTooLarge;
 
 /// Whether a refill spares etcd more than a catch-up from `after` to `head`. The events that were
 /// missed are taken to be as large as the latest.
@@ -47,11 +38,6 @@ pub fn is_far_behind(upstream: &Upstream, after: Revision) -> bool {
     upstream.proof.latest().revision - 2 * SEGMENT_REVISIONS > after
 }
 
-/// Whether etcd had more for a watch than one pass could send, when it sent the changes up to `through`.
-pub fn is_served_in_passes(watch: &Watch, through: Revision) -> bool {
-    watch.options.is_etcd && watch.server_revision - SEGMENT_REVISIONS > through
-}
-
 /// The changes after `after`, in order. It ends where one watch should go on.
 pub fn catch_up(
     upstream: Arc<Upstream>,
@@ -65,9 +51,9 @@ pub fn catch_up(
     stream::iter(starts)
         .map(move |start| read_segment(channel.clone(), options.clone(), start))
         .buffered(SEGMENTS_AT_ONCE)
-        .map_err(|failure| match failure.downcast_ref() {
-            Some(status) if is_too_large(status) => SegmentTooLarge.into(),
-            _ => failure,
+        .take_while(|read| {
+            let failure = read.as_ref().err().and_then(anyhow::Error::downcast_ref);
+            future::ready(!failure.is_some_and(is_too_large))
         })
         .boxed()
 }

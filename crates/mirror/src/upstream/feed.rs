@@ -13,10 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::transport::Channel;
 
-use super::catch_up::{
-    PAUSE_BETWEEN_PASSES, SegmentTooLarge, catch_up, is_far_behind, is_served_in_passes,
-    is_too_far_behind,
-};
+use super::catch_up::{catch_up, is_far_behind, is_too_far_behind};
 use super::lag::{Lag, Step};
 use super::members::{Member, ShutOut, read_revision};
 use super::replaced::ReplacedVersions;
@@ -77,9 +74,7 @@ pub fn feed<'a>(
             opening: Patience::new(silence),
             fences: 0,
             announced: start.revision,
-            needs_one_watch: false,
-            was_link_idle: false,
-            is_outpaced: false,
+            is_link_full: false,
             link: None,
             outrun: Box::pin(upstream.members.outrun.notified()),
             failures: Failures::default(),
@@ -93,7 +88,6 @@ pub fn feed<'a>(
                 }
                 Ok(Err(compacted)) => yield Err(compacted),
                 Err(end) if end.is::<Superseded>() => {}
-                Err(end) if end.is::<SegmentTooLarge>() => feed.needs_one_watch = true,
                 Err(end) if end.is::<ShutOut>() && upstream.is_etcd(feed.member) => feed.leave_connection(),
                 Err(failure) => feed.move_on(&failure).await,
             }
@@ -119,14 +113,9 @@ struct Feed<'a> {
     /// The store's revision in the latest response of a watch. A hopeless watch can keep etcd too busy
     /// to answer any probe, and then only this shows how far behind it is.
     announced: Revision,
-    /// A catch-up has met a segment that is too large, or was left while its bytes were arriving. Its
-    /// watches only get in each other's way then, so one watch does the rest.
-    needs_one_watch: bool,
-    /// Whether the link was quiet for a while before the latest batch, so that it was not what held that up.
-    was_link_idle: bool,
-    /// One watch has lost ground although the link was idle. Catch-ups then follow each other on the same
-    /// connection, until the feed is close to the head.
-    is_outpaced: bool,
+    /// A catch-up was left while its bytes were arriving. Its watches only get in each other's way
+    /// then, so one watch does the rest.
+    is_link_full: bool,
     /// Those since the last update.
     failures: Failures,
 }
@@ -232,27 +221,12 @@ impl Feed<'_> {
                 let (restores, after) = (&self.upstream.restores, self.lag.position);
                 (restores.add_events(self.start.era, after, events, batch.through)).await;
             }
-            let should_catch_up = self.should_catch_up(&link, batch.through);
-            self.is_outpaced |= should_catch_up;
-            self.link = (!should_catch_up).then_some(link);
+            self.link = Some(link);
             self.lag.deliver(batch.through, Instant::now());
             self.failures.reset();
-            self.needs_one_watch =
-                self.needs_one_watch && is_far_behind(self.upstream, batch.through);
+            self.is_link_full = self.is_link_full && is_far_behind(self.upstream, batch.through);
         }
         Ok(outcome)
-    }
-
-    /// Whether several watches should take over from `link`, which has just delivered up to `through`.
-    ///
-    /// Another client's watch that is far behind makes every pass of etcd slow, and one watch then never
-    /// catches up. Another member may have no such client, so the usual rules get to try one first.
-    fn should_catch_up(&self, link: &Link, through: Revision) -> bool {
-        let may_move = self.lag.has_alternative && self.lag.slow_since.is_none();
-        matches!(link, Link::Watch(it) if is_served_in_passes(it, through) && !it.options.with_previous)
-            && self.was_link_idle
-            && !(may_move || self.needs_one_watch)
-            && is_far_behind(self.upstream, through)
     }
 
     async fn open(&mut self, with_previous: bool) -> anyhow::Result<Result<Link, Compacted>> {
@@ -268,8 +242,7 @@ impl Feed<'_> {
         patience.silence = allowed;
         let (upstream, start, after) = (self.upstream, self.start, self.lag.position);
         // A channel that is still there has just carried a catch-up, or a watch that was level.
-        let may_catch_up =
-            (self.channel.is_none() || self.is_outpaced) && !with_previous && !self.needs_one_watch;
+        let may_catch_up = self.channel.is_none() && !with_previous && !self.is_link_full;
         let opened = async {
             let channel = match self.channel.take() {
                 Some(channel) => channel,
@@ -301,7 +274,6 @@ impl Feed<'_> {
                         after,
                     ))));
                 }
-                self.is_outpaced = false;
                 let watch = patience
                     .wait(Watch::open_for_held_values(channel, options, after))
                     .await?;
@@ -336,7 +308,6 @@ impl Feed<'_> {
         let mut activity = link.activity();
         // Every wait ends with the revision that was unfinished at its start.
         let mut unfinished_since = None;
-        self.was_link_idle = false;
         loop {
             if let Link::Watch(watch) = link
                 && let Some(unfinished) = watch.unfinished()
@@ -359,7 +330,6 @@ impl Feed<'_> {
             }
             let heard = self.opening.arrivals.latest(began);
             self.lag.listen(heard);
-            self.was_link_idle |= heard.elapsed() > PAUSE_BETWEEN_PASSES;
             let is_hopeless = match link {
                 Link::Watch(watch) if watch.options.is_etcd => {
                     self.announced = watch.server_revision;
@@ -425,7 +395,7 @@ impl Feed<'_> {
                     if is_slow && self.lag.has_alternative {
                         self.member.note_slowness();
                     }
-                    self.needs_one_watch |= matches!(link, Link::CatchUp(_))
+                    self.is_link_full |= matches!(link, Link::CatchUp(_))
                         && heard.elapsed() < FEED_SILENCE
                         && heard > began;
                     tracing::info!(
