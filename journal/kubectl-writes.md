@@ -40,7 +40,7 @@ A string that one patch both adds and deletes is kept or not by chance there, un
 
 ## What still differs
 
-- A new object has no empty `status` until its second write, and every kind has a `generation`.
+- Every kind has a `generation`.
 - `helm install --create-namespace` fails unless namespaces are declared. It is not needed, since every namespace exists.
 - The deletion of a collection always answers in JSON, and [refuses `resourceVersion`](bugs/deletecollection_drops_version_precondition.md).
 - YAML with [an unescaped line separator](bugs/yaml_line_separator_alters_text.md) is refused.

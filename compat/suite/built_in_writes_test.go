@@ -168,7 +168,6 @@ func compareRandomPatches(t *testing.T, reference, ours *builtInTarget, r *reque
 			current = reference.send(t, randomWrite{"POST", kind.path, jsonType, applied})
 		}
 		require.Equal(t, http.StatusCreated, ours.send(t, randomWrite{"POST", kind.path, jsonType, toJSON(t, current.Body)}).Code)
-		// Tidemark stores an empty status only from the second write on.
 		current = compareWrite(t, reference, ours, randomWrite{"PATCH", kind.path + "/" + name, strategicType, `{"metadata":{"annotations":{"a":"b"}}}`}, "")
 
 		steps, changes := *rounds, 0
@@ -216,7 +215,7 @@ func chosenWrites(name string) (all []randomWrite) {
 	add("PATCH", lease, strategicType, `{}`)
 	add("PUT", lease+"?dryRun=All", jsonType, `{"metadata":{"name":"NAME"}}`)
 	add("PUT", lease, jsonType, `{"metadata":{"name":"other"}}`, `{"metadata":{"name":"NAME","uid":"gone"}}`, `{"metadata":{"name":"NAME","labels":{"a":"-"}}}`,
-		`{"metadata":{"name":"NAME","resourceVersion":"1"},"spec":{"holderIdentity":"a"}}`, `{"metadata":{"name":"NAME"}}`, `{"metadata":{"name":"NAME","resourceVersion":"$VERSION"}}`)
+		`{"metadata":{"name":"NAME","resourceVersion":"0"},"spec":{"holderIdentity":"a"}}`, `{"metadata":{"name":"NAME"}}`, `{"metadata":{"name":"NAME","resourceVersion":"$VERSION"}}`)
 	add("PUT", maps+"/NAME-missing", jsonType, `{"metadata":{"name":"NAME-missing"}}`)
 
 	const head = "metadata:\n  name: NAME\n"

@@ -210,6 +210,19 @@ impl Collection {
         !self.is_custom && kinds.split(' ').any(|it| it == self.kind)
     }
 
+    /// Whether kube-apiserver could serve its objects at `version`. The record does not say which versions
+    /// a CRD has, so for a custom kind that is any.
+    pub(crate) fn may_have_version(&self, version: &str) -> bool {
+        let api_version = format!("{}/{version}", self.group);
+        let api_version = api_version.trim_start_matches('/');
+        self.is_custom
+            || self
+                .equivalent_api_versions
+                .iter()
+                .any(|it| it == api_version)
+            || MessageId::of_kind(api_version, &self.kind).is_some()
+    }
+
     /// Whether it holds what a store of 0.5.0 took for pods, when that wrote a note.
     pub(crate) fn holds_plain_pods(&self) -> bool {
         self.holds_pods() && self.version == "v1" && self.equivalent_api_versions.is_empty()

@@ -36,12 +36,14 @@ pub async fn get(call: &Call, freshness: Freshness) -> Result<Response<Body>, St
     let (found, revision) = (found.cloned(), snapshot.revision);
     drop((view, snapshot));
     let mut renderer = call.read.renderer();
-    prepare::few(found.as_slice(), &mut renderer)?;
+    // A Scale converts even if its workload does not.
+    let is_scale = call.read.subresource == Some(Subresource::Scale);
+    if !is_scale {
+        prepare::few(found.as_slice(), &mut renderer)?;
+    }
     let encoding = renderer.format().encoding;
     let mut response = match &found {
-        Some(record) if call.read.subresource == Some(Subresource::Scale) => {
-            Box::pin(scale(call, record.clone())).await?
-        }
+        Some(record) if is_scale => Box::pin(scale(call, record.clone())).await?,
         Some(record) if record.value.len() > CHUNK_BYTES => {
             // Boxed, because few gets come here and all would pay for its size.
             let pieces = Box::pin(objects::large_object(call, renderer, record)).await?;

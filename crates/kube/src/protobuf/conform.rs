@@ -4,7 +4,7 @@
 use serde_json::Value;
 
 use super::schema::{Count, Field, Form, MessageId, Type};
-use super::{Mismatch, checked_to_json, from_json};
+use super::{Mismatch, checked_to_json, from_json, quantity};
 use crate::field_error::Path;
 
 /// Says whether to keep a member that a Go type lacks, given that type and the member's name. It gets
@@ -48,7 +48,7 @@ impl UnknownMembers {
 }
 
 /// The JSON that Go would write for `object`, once it has taken the unknown members out of that.
-/// It checks every member's type, leaves out what is empty, and rewrites times.
+/// It checks every member's type, leaves out what is empty, and rewrites times and quantities.
 pub(crate) fn conform(
     message: MessageId,
     object: &mut Value,
@@ -71,8 +71,11 @@ fn prune(
 ) -> Result<(), Mismatch> {
     let members = match (message.get().form, value) {
         (Form::Object, Value::Object(members)) => members,
-        (Form::Quantity, Value::String(text)) => return check_quantity(text.trim_ascii()),
-        (Form::Quantity, Value::Number(number)) => return check_quantity(&number.to_string()),
+        (Form::Quantity, value @ (Value::String(_) | Value::Number(_))) => {
+            let text = (value.as_str()).map_or_else(|| value.to_string(), str::to_owned);
+            *value = quantity::canonical(&text)?.into();
+            return Ok(());
+        }
         _ => return Ok(()),
     };
     let mut outcome = Ok(());
@@ -130,27 +133,4 @@ fn prune_member(
         (_, value) => return prune(message, value, path, keeps, kept),
     }
     outcome
-}
-
-fn check_quantity(text: &str) -> Result<(), Mismatch> {
-    match is_quantity(text) {
-        true => Ok(()),
-        false => Err(Mismatch::new("a quantity such as 500m or 2Gi was expected")),
-    }
-}
-
-fn is_quantity(text: &str) -> bool {
-    let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
-    let suffix = unsigned.trim_start_matches(|it: char| it.is_ascii_digit() || it == '.');
-    let is_suffix = match suffix.as_bytes() {
-        [] | [b'n' | b'u' | b'm' | b'k' | b'M' | b'G' | b'T' | b'P' | b'E'] => true,
-        [b'K' | b'M' | b'G' | b'T' | b'P' | b'E', b'i'] => true,
-        // Go takes very long over a huge exponent.
-        [b'e' | b'E', ..] => suffix[1..].parse::<i8>().is_ok(),
-        _ => false,
-    };
-    is_suffix
-        && unsigned[..unsigned.len() - suffix.len()]
-            .parse::<f64>()
-            .is_ok()
 }

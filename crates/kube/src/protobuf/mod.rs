@@ -12,6 +12,7 @@ mod extract;
 pub(crate) mod former_nulls;
 mod from_json;
 mod layout;
+mod quantity;
 mod routes;
 mod schema;
 mod to_json;

@@ -237,6 +237,20 @@ fn segments_of<'a, 'p>(
     }
 }
 
+/// Clients take a 404 for the absence of the object, and a garbage collector then deletes its dependents.
+/// So a collection's objects get none at another version that Kubernetes might serve.
+fn refusal_of_unserved(catalog: &Catalog, group: &str, version: &str, plural: &str) -> Status {
+    let same = (catalog.served()).find(|it| it.group == group && it.plural == plural);
+    match same.filter(|it| it.may_have_version(version)) {
+        Some(it) => Status::bad_request(format!(
+            "{} are served only as {}, and not as {version:.64}",
+            it.resource(),
+            it.version
+        )),
+        None => Status::unknown_path(),
+    }
+}
+
 /// What a path names.
 struct Target<'a> {
     collection: &'a Arc<Collection>,
@@ -266,7 +280,8 @@ impl<'a> Target<'a> {
             [plural, name, subresource] if !watch => (plural, Some(name), Some(subresource)),
             _ => return Err(Status::unknown_path()),
         };
-        let collection = (catalog.find(group, version, plural)).ok_or_else(Status::unknown_path)?;
+        let collection = (catalog.find(group, version, plural))
+            .ok_or_else(|| refusal_of_unserved(catalog, group, version, plural))?;
         if (namespace.is_some() || name.is_some()) && namespace.is_some() != collection.namespaced {
             return Err(Status::unknown_path());
         }

@@ -121,11 +121,13 @@ impl Write {
             // As for a custom resource, only finalizers delay a deletion.
             ("gracePeriodSeconds", _) if is_delete && value.parse::<i64>().is_ok() => {}
             // kubectl sends this with every delete.
-            ("propagationPolicy", "Background") if is_delete => {}
-            (
-                "orphanDependents" | "ignoreStoreReadErrorWithClusterBreakingPotential",
-                "false" | "False",
-            ) if is_delete => {}
+            ("propagationPolicy", "Background") | ("orphanDependents", "false" | "False")
+                if is_delete =>
+            {
+                self.asks_for_background = true
+            }
+            ("ignoreStoreReadErrorWithClusterBreakingPotential", "false" | "False")
+                if is_delete => {}
             ("propagationPolicy", "Foreground" | "Orphan") | ("orphanDependents", _)
                 if is_delete =>
             {

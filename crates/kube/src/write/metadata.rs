@@ -11,6 +11,8 @@ use crate::selector::labels::{SEGMENT_RULE, check_name, is_segment, is_subdomain
 
 const MAX_ANNOTATION_BYTES: usize = 256 << 10;
 const SUBDOMAIN_RULE: &str = "must be at most 253 lowercase letters, digits, '-' or '.', and start and end with a letter or digit";
+const PATH_SEGMENT_RULE: &str =
+    "must have at most 253 bytes, no '/' or '%', and not be '.' or '..'";
 
 /// The name for a new object that has only a `generateName`.
 pub(super) fn generated_name(object: &Value, random: u128) -> Option<String> {
@@ -26,19 +28,14 @@ pub(super) fn generated_name(object: &Value, random: u128) -> Option<String> {
 pub(super) fn check_new(collection: &Collection, object: &Value) -> Vec<FieldError> {
     let [name, prefix, namespace] =
         ["name", "generateName", "namespace"].map(|it| text(object, it));
-    let is_name = |name: &str| match collection.holds_events() {
-        // An Event is named after its object, whose name may have colons.
-        true => name.len() <= 253 && !name.contains(['/', '%']) && !matches!(name, "." | ".."),
-        false => is_subdomain(name),
+    let (is_name, rule): (fn(&str) -> bool, _) = match collection.is_freely_named() {
+        true => (is_path_segment, PATH_SEGMENT_RULE),
+        false => (is_subdomain, SUBDOMAIN_RULE),
     };
     let mut errors = Vec::new();
     let completed = prefix.strip_suffix('-').map(|it| format!("{it}a"));
     if !prefix.is_empty() && !is_name(completed.as_deref().unwrap_or(prefix)) {
-        errors.push(FieldError::invalid(
-            "metadata.generateName",
-            prefix,
-            SUBDOMAIN_RULE,
-        ));
+        errors.push(FieldError::invalid("metadata.generateName", prefix, rule));
     }
     if name.is_empty() {
         errors.push(FieldError::required(
@@ -46,7 +43,7 @@ pub(super) fn check_new(collection: &Collection, object: &Value) -> Vec<FieldErr
             "name or generateName is required",
         ));
     } else if !is_name(name) {
-        errors.push(FieldError::invalid("metadata.name", name, SUBDOMAIN_RULE));
+        errors.push(FieldError::invalid("metadata.name", name, rule));
     }
     if collection.namespaced
         && (namespace.len() > 63 || namespace.contains('.') || !is_subdomain(namespace))
@@ -56,6 +53,10 @@ pub(super) fn check_new(collection: &Collection, object: &Value) -> Vec<FieldErr
     }
     errors.extend(check_contents(&object["metadata"]));
     errors
+}
+
+fn is_path_segment(name: &str) -> bool {
+    name.len() <= 253 && !name.contains(['/', '%']) && !matches!(name, "." | "..")
 }
 
 /// What is wrong with the metadata of an object that replaces `old`.

@@ -25,6 +25,7 @@
 mod answer;
 mod body;
 mod budget;
+mod defaults;
 mod deletions;
 mod events;
 mod inexact;
@@ -35,6 +36,7 @@ mod rules;
 mod scale;
 mod stored;
 mod strategic;
+mod strategy;
 mod validate;
 mod whole;
 mod yaml;
@@ -48,6 +50,7 @@ pub use self::body::{MAX_BODY_BYTES, decode_body};
 pub(crate) use self::body::{MAX_WARNINGS, MediaType, make_whole_numbers_integers};
 pub(crate) use self::budget::Budget;
 pub use self::budget::{MAX_BUDGET, is_over_budget};
+pub use self::deletions::Deletions;
 use self::patch::Patch;
 pub use self::rules::DELETION_MARK_BYTES;
 pub use self::whole::check_intact;
@@ -70,6 +73,8 @@ pub struct Write {
     pub list_query: Option<String>,
     /// Whether it is to be answered as usual, but not stored.
     pub is_dry_run: bool,
+    /// Whether its writer has a right to the status alone, and so not to the annotations beside it.
+    pub is_limited_to_status: bool,
     /// When the client stops waiting, if it said.
     pub timeout: Option<Duration>,
     /// The bytes that parsing, patching, defaulting and validation may take together.
@@ -80,6 +85,8 @@ pub struct Write {
     pub(crate) name: String,
     /// Whether the client speaks of an Event in the form of `events.k8s.io`.
     pub(crate) uses_events_api: bool,
+    /// Whether a deletion says that the object's dependents may be collected.
+    pub(crate) asks_for_background: bool,
     pub(crate) field_validation: FieldValidation,
     pub(crate) media_type: MediaType,
     /// Of the answer.
@@ -198,11 +205,13 @@ impl Write {
             subresource: None,
             list_query: None,
             is_dry_run: false,
+            is_limited_to_status: false,
             timeout: None,
             budget: MAX_BUDGET,
             namespace: namespace.into(),
             name: name.into(),
             uses_events_api: false,
+            asks_for_background: false,
             field_validation: FieldValidation::Warn,
             media_type: match verb {
                 WriteVerb::Patch => MediaType::MergePatch,

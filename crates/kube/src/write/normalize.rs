@@ -9,7 +9,6 @@ use super::budget::Budget;
 use super::stored::{Stored, conform, set_type};
 use super::{Body, Change, Failure, FieldValidation, MAX_WARNINGS, events, validate};
 use crate::collection::Collection;
-use crate::status::Status;
 
 impl Change {
     /// Normalizes the client's object. Returns the warnings.
@@ -39,7 +38,7 @@ impl Change {
             set_type(collection, object);
         }
         let old = stored.map(|it| &it.object);
-        unknown.extend(prune_and_default(collection, object, old, budget)?);
+        unknown.extend(validate::normalize(collection, object, old, budget)?);
         if is_kind(collection, "v1", "Secret") {
             // One that came through the etcd port may have it stored, where a patch has not named it.
             let is_inherited = matches!(self.body, Body::Patch(_))
@@ -60,28 +59,6 @@ impl Change {
             _ => Ok(warnings),
         }
     }
-}
-
-/// Returns the paths of what it has pruned.
-fn prune_and_default(
-    collection: &Collection,
-    object: &mut Value,
-    stored: Option<&Value>,
-    budget: &mut Budget,
-) -> Result<Vec<String>, Status> {
-    // kube-apiserver always fills these pointers in, so kubectl follows them without a check.
-    if holds_endpoint_slices(collection)
-        && stored.is_none_or(|it| it["ports"] != object["ports"])
-        && let Some(Value::Array(ports)) = object.get_mut("ports")
-    {
-        for port in ports.iter_mut().filter_map(Value::as_object_mut) {
-            for (name, default) in [("name", ""), ("protocol", "TCP")] {
-                budget.add_member(name, port.len())?;
-                port.entry(name).or_insert_with(|| default.into());
-            }
-        }
-    }
-    validate::normalize(collection, object, stored, budget)
 }
 
 fn check_type(collection: &Collection, object: &Value) -> Result<(), Failure> {
@@ -105,10 +82,6 @@ fn check_type(collection: &Collection, object: &Value) -> Result<(), Failure> {
 
 pub(super) fn is_kind(collection: &Collection, api_version: &str, kind: &str) -> bool {
     collection.api_version == api_version && collection.kind == kind
-}
-
-fn holds_endpoint_slices(collection: &Collection) -> bool {
-    is_kind(collection, "discovery.k8s.io/v1", "EndpointSlice")
 }
 
 /// A Secret's `stringData` is only a way to write its `data`.

@@ -3,13 +3,13 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tidemark_history::Revision;
 
 use super::budget::{Budget, MAX_BUDGET, check_object_size, is_over_budget, size_of_value};
 use super::metadata::{self, elements};
 use super::normalize::is_kind;
-use super::stored::{Stored, encode, encoding_of};
+use super::stored::{Stored, conform, encode, encoding_of};
 use super::{
     Access, Body, Change, Effect, MAX_BODY_BYTES, Outcome, WriteVerb, events, set, text, validate,
 };
@@ -25,9 +25,6 @@ const MODIFIED: &str =
 pub const DELETION_MARK_BYTES: usize = 128;
 /// The budget for the body of a patch that removes finalizers.
 const RELEASE_PATCH_SIZE: usize = 64 << 10;
-/// The built-in kinds of which an update creates a missing object.
-const CREATED_BY_UPDATE: &str = "ClusterRole ClusterRoleBinding Endpoints Event Lease LeaseCandidate \
-    LimitRange Role RoleBinding RuntimeClass Service";
 
 impl Outcome {
     /// Whether its object has to grow by [`DELETION_MARK_BYTES`] before it can be deleted.
@@ -140,6 +137,12 @@ impl Change {
             Body::Object(_) if stored.is_none() && self.creates_what_is_missing() => {
                 // A uid names the very object that the client has seen, and that is gone.
                 self.require_same("uid", object["metadata"].get("uid"), &Value::Null)?;
+                // So does a version. kube-apiserver ignores that, but all its objects have a uid.
+                if self.named_version(object)? > 0 {
+                    let (collection, name) = (&self.write.collection, &self.write.name);
+                    let why = "the object has been deleted: to create it again, leave out its resourceVersion";
+                    return Err(Status::conflict(collection, name, why));
+                }
                 set(&mut object["metadata"], "resourceVersion", None);
                 self.create(object, None, now, budget)
             }
@@ -153,6 +156,7 @@ impl Change {
                 for member in ["uid", "resourceVersion"] {
                     self.require_same(member, wanted.get(member), object)?;
                 }
+                self.require_no_orphans()?;
                 let effect = delete(&mut object["metadata"], now);
                 if effect == Effect::Put {
                     // No object is marked whose finalizers no patch could afford to remove. Such a
@@ -171,7 +175,19 @@ impl Change {
     }
 
     fn creates_what_is_missing(&self) -> bool {
-        self.write.subresource.is_none() && self.write.collection.is_one_of(CREATED_BY_UPDATE)
+        self.write.subresource.is_none() && self.write.collection.is_created_by_update()
+    }
+
+    /// A garbage collector would delete the dependents that Kubernetes keeps.
+    fn require_no_orphans(&self) -> Result<(), Status> {
+        let collection = &self.write.collection;
+        if self.write.asks_for_background || !collection.orphans_by_default() {
+            return Ok(());
+        }
+        Err(Status::bad_request(format!(
+            "Kubernetes' default for {} is propagationPolicy=Orphan, which is not supported: send propagationPolicy=Background, after removing the ownerReferences of any dependents that are to stay",
+            collection.resource()
+        )))
     }
 
     /// The bytes to store for `object`.
@@ -240,10 +256,15 @@ impl Change {
         let (collection, name) = (&*self.write.collection, &self.write.name);
         // A node registers with its capacity.
         if collection.has_status && !is_kind(collection, "v1", "Node") {
-            set(object, "status", None);
+            // An empty one has its Go form, as it will when a later write loads it.
+            let mut empty = json!({});
+            conform(collection, &mut empty, budget, &mut |_, _, _| false)
+                .map_err(|it| it.into_status(Status::bad_request))?;
+            set(object, "status", empty.get_mut("status").map(Value::take));
             // The status may have a default.
             validate::normalize(collection, object, None, budget)?;
         }
+        self.add_defaults(object, None, budget)?;
         let metadata = &mut object["metadata"];
         for member in [
             "deletionTimestamp",
@@ -288,14 +309,18 @@ impl Change {
         stored: &Stored,
         budget: &mut Budget,
     ) -> Result<Effect, Status> {
-        self.require_current(text(object, "resourceVersion"), &stored.object)?;
+        self.require_current(object, &stored.object)?;
         let old = &stored.object;
         if self.write.subresource == Some(Subresource::Status) {
+            let annotations = self.annotations_beside_status(object, old, budget)?;
             restore_members(object, old, |name| name != "status", budget)?;
+            set(&mut object["metadata"], "annotations", annotations);
+            self.add_defaults(object, Some(old), budget)?;
         } else {
             if self.write.collection.has_status && !self.is_whole() {
                 restore_members(object, old, |name| name == "status", budget)?;
             }
+            self.add_defaults(object, Some(old), budget)?;
             let has_changed = !is_same_except(object, old, &["metadata"]);
             keep_servers_metadata(&mut object["metadata"], &old["metadata"]);
             if has_changed {
@@ -316,6 +341,30 @@ impl Change {
         })
     }
 
+    /// The annotations that a write of `object` to `/status` leaves. Only a patch removes any, since
+    /// programs may put a bare status there.
+    fn annotations_beside_status(
+        &self,
+        object: &mut Value,
+        old: &Value,
+        budget: &mut Budget,
+    ) -> Result<Option<Value>, Status> {
+        let are_stored =
+            self.write.collection.is_annotated_through_status() && !self.write.is_limited_to_status;
+        let sent = object["metadata"].get_mut("annotations");
+        let sent = sent.filter(|_| are_stored).map(Value::take);
+        if are_stored && self.write.verb == WriteVerb::Patch {
+            return Ok(sent);
+        }
+        let kept = old["metadata"].get("annotations").map(|it| budget.copy(it));
+        Ok(match (kept.transpose()?, sent) {
+            (Some(Value::Object(kept)), Some(Value::Object(sent))) => {
+                Some(kept.into_iter().chain(sent).collect())
+            }
+            (kept, sent) => sent.or(kept),
+        })
+    }
+
     /// See [`super::whole`]. Like any put of etcd's, it makes a revision even if nothing has changed.
     fn put_whole(
         &self,
@@ -330,6 +379,7 @@ impl Change {
                 return Ok(Effect::Delete);
             }
         } else if ["", "0"].contains(&text(object, "resourceVersion")) {
+            self.add_defaults(object, None, budget)?;
             self.require_valid(
                 metadata::check_new(collection, object),
                 object,
@@ -347,29 +397,31 @@ impl Change {
         Ok(Effect::Put)
     }
 
-    /// Fails unless an update that names the `given` version may replace `old`.
-    fn require_current(&self, given: &str, old: &Value) -> Result<(), Status> {
+    /// Fails unless the version that `object` names lets it replace `old`.
+    fn require_current(&self, object: &Value, old: &Value) -> Result<(), Status> {
         let collection = &*self.write.collection;
-        let invalid = |why| {
-            Err(self.invalid(vec![FieldError::invalid(
-                "metadata.resourceVersion",
-                given,
-                why,
-            )]))
-        };
-        match if given.is_empty() {
-            Ok(0)
-        } else {
-            given.parse::<u64>()
-        } {
-            // Kubernetes lets most of its own kinds be replaced unseen, and programs rely on that.
-            Ok(0) if !collection.is_custom && collection.kind != "Lease" => Ok(()),
-            Ok(0) if self.is_whole() => Ok(()),
-            Ok(0) => invalid("must be specified for an update"),
-            Err(_) => invalid("must be a whole number"),
-            given if given == text(old, "resourceVersion").parse() => Ok(()),
-            Ok(_) => Err(Status::conflict(collection, &self.write.name, MODIFIED)),
+        match self.named_version(object)? {
+            0 if collection.is_updated_unconditionally() || self.is_whole() => Ok(()),
+            0 => Err(self.invalid_version(object, "must be specified for an update")),
+            named if Ok(named) == text(old, "resourceVersion").parse() => Ok(()),
+            _ => Err(Status::conflict(collection, &self.write.name, MODIFIED)),
         }
+    }
+
+    /// It is zero if `object` names none.
+    fn named_version(&self, object: &Value) -> Result<u64, Status> {
+        match text(object, "resourceVersion") {
+            "" => Ok(0),
+            named => {
+                (named.parse()).map_err(|_| self.invalid_version(object, "must be a whole number"))
+            }
+        }
+    }
+
+    fn invalid_version(&self, object: &Value, why: &str) -> Status {
+        let named = text(object, "resourceVersion");
+        let error = FieldError::invalid("metadata.resourceVersion", named, why);
+        self.invalid(vec![error])
     }
 
     pub(super) fn require_same(

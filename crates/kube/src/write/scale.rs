@@ -83,7 +83,7 @@ impl Change {
 pub(super) fn scale_of(workload: &Value) -> Result<Value, Status> {
     let (spec, mut scale) = (&workload["spec"], json!({"metadata": {}, "spec": {}}));
     let refuse = |member| Status::bad_request(format!("the object's {member} is not valid"));
-    // These are Kubernetes' defaults, which nothing has filled in here.
+    // These are Kubernetes' defaults, which an object from the etcd port may lack.
     let count = |member, value: &Value, default| match value {
         Value::Null => Ok(default),
         _ => (value.as_i64().and_then(|it| i32::try_from(it).ok())).ok_or_else(|| refuse(member)),

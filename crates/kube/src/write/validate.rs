@@ -55,7 +55,7 @@ pub(super) fn check_immutable(
     let changed =
         (["immutable", "data", "binaryData"].into_iter()).filter(|it| object[it] != old[it]);
     let mut errors = Vec::from_iter(changed.map(|it| FieldError::forbidden(it, why)));
-    // Nothing has filled in a secret's default type.
+    // A secret that came through the etcd port may lack its default type.
     let [new_type, old_type] = [object, old].map(|it| it["type"].as_str().unwrap_or("Opaque"));
     if new_type != old_type {
         errors.push(FieldError::invalid("type", new_type, why));

@@ -51,7 +51,7 @@ impl Change {
         })
     }
 
-    /// Deletes the object under `key`, which is one of `collection`'s, with no preconditions.
+    /// Deletes the object under `key`, which is one of `collection`'s, with the options of `kubectl delete`.
     pub fn delete(collection: Arc<Collection>, key: &[u8]) -> Result<Self, Status> {
         if let Some(flaw) = collection.flaw_of_key(key) {
             let key = String::from_utf8_lossy(key);
@@ -61,7 +61,9 @@ impl Change {
         }
         let named = collection.name_of(key);
         let [namespace, name] = [named.namespace, named.name].map(String::from_utf8_lossy);
-        Write::new(collection, WriteVerb::Delete, &namespace, &name).with_body(b"", 0)
+        let mut write = Write::new(collection, WriteVerb::Delete, &namespace, &name);
+        write.asks_for_background = true;
+        write.with_body(b"", 0)
     }
 }
 

@@ -1,5 +1,6 @@
 //! The protocol as a client sees it, with no server around it.
 
+mod built_in_kinds;
 mod catalog;
 mod damage;
 mod declared_names;

@@ -25,9 +25,12 @@ async fn a_newcomer_writes_reads_watches_and_deletes() {
     let printed = cluster.cli(&["get", &key]).await.success();
     let stored: serde_json::Value = serde_json::from_str(&printed).unwrap();
     let mut expected = pod("web", "n1");
-    // Go's spelling, as after a write over HTTP.
+    // Go's spelling and the defaults, as after a write over HTTP.
     expected["spec"]["containers"] = serde_json::Value::Null;
-    expected["status"] = serde_json::json!({});
+    expected["spec"]["restartPolicy"] = "Always".into();
+    expected["spec"]["schedulerName"] = "default-scheduler".into();
+    expected["spec"]["serviceAccountName"] = "default".into();
+    expected["status"] = serde_json::json!({"phase": "Pending"});
     for added in ["uid", "creationTimestamp", "generation"] {
         expected["metadata"][added] = stored["metadata"][added].clone();
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use http::header::{ACCEPT, CONNECTION, CONTENT_TYPE};
 use http::request::Parts;
 use http::{HeaderValue, Response, Version};
@@ -23,7 +23,7 @@ use tidemark_clients::verb_and_resource;
 use tidemark_kube::write::{MAX_BODY_BYTES, MAX_BUDGET, Write};
 use tidemark_kube::{Collection, Status};
 use tidemark_net::{Peer, Permit, Queue, QueueLimits};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 pub use self::anonymous::AnonymousWrites;
 use self::contention::ContendedKeys;
@@ -59,7 +59,7 @@ const LARGE_BUDGETS: QueueLimits = QueueLimits {
 const BYTES_PER_WRITE: usize = 32 << 10;
 /// An object takes about so many times its length, parsed and in its copies.
 const COPIES: usize = 8;
-/// The longest that a write takes, as in kube-apiserver.
+/// The longest that the write of one object takes, as in kube-apiserver.
 const TIMEOUT: Duration = Duration::from_secs(34);
 /// How long a refusal waits for the body, which would otherwise cost the client its connection.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -211,8 +211,15 @@ impl Request<'_> {
             }
         };
         let call = self.call(&write, attempt)?;
-        let deadline = self.arrived + write.timeout.unwrap_or(TIMEOUT).min(TIMEOUT);
-        let writing = async {
+        let (arrived, asked) = (self.arrived, write.timeout.unwrap_or(Duration::MAX));
+        let left_of = |time: Duration| time.saturating_sub(arrived.elapsed());
+        let time_to_begin = asked.min(TIMEOUT);
+        // A collection of any size is to go, so each of its steps has that limit instead.
+        let time_to_end = match write.list_query {
+            Some(_) => asked,
+            None => time_to_begin,
+        };
+        let admitting = async {
             if let Some(body) = self.unread.take() {
                 let too_large =
                     || Status::too_large(format!("a body may have at most {MAX_BODY_BYTES} bytes"));
@@ -225,7 +232,10 @@ impl Request<'_> {
                 self.received = Some((body, memory));
             }
             call.wait_for_definitions().await?;
-            let seat = wait_in(&call.api.writes.in_flight, &call, 1).await?;
+            wait_in(&call.api.writes.in_flight, &call, 1).await
+        };
+        let seat = within(&call, left_of(time_to_begin), admitting).await?;
+        let writing = async {
             let (body, memory) = self.received.as_mut().expect("it has a body");
             let body = (body.clone(), memory);
             let swapping = async {
@@ -250,15 +260,14 @@ impl Request<'_> {
                 outcome = swapping => outcome,
             }
         };
-        let outcome = timeout_at(deadline, writing).await;
-        outcome.unwrap_or_else(|_| Err(call.retry_later("the request has run out of time")))
+        within(&call, left_of(time_to_end), writing).await
     }
 
     fn authorize(&self, attempt: &Attempt) -> Result<(Write, WriteRights), Status> {
         let Self {
             api, peer, head, ..
         } = *self;
-        let write = Write::parse(
+        let mut write = Write::parse(
             &attempt.definitions.catalog,
             head.method.as_str(),
             head.uri.path(),
@@ -272,6 +281,7 @@ impl Request<'_> {
             return Err(Status::forbidden(&write.collection, why));
         }
         let rights = WriteRights::of(&peer.caller, &write)?;
+        write.is_limited_to_status = rights.are_limited_to_status();
         Ok((write, rights))
     }
 
@@ -304,6 +314,16 @@ impl Request<'_> {
             server_timeout: None.into(),
         })
     }
+}
+
+/// Gives `step` up once `time` has passed.
+fn within<T>(
+    call: &Call,
+    time: Duration,
+    step: impl Future<Output = Result<T, Status>>,
+) -> impl Future<Output = Result<T, Status>> {
+    let too_late = move |_| Err(call.retry_later("the request has run out of time"));
+    timeout(time, step).map(move |outcome| outcome.unwrap_or_else(too_late))
 }
 
 /// A write that waits at a member which the cache has left must not hold up new ones.

@@ -50,6 +50,11 @@ impl WriteRights {
         ))
     }
 
+    /// Whether they are a node's, to nothing but the status of its objects.
+    pub fn are_limited_to_status(&self) -> bool {
+        matches!(self, Self::OwnObjects(_, it) if it.write_rights.owner == OwnerWrites::Status)
+    }
+
     /// Called with each version that is found, before any answer could give it away. It is `None` if
     /// the key has no value, or an unreadable one. A create does not call this.
     pub fn check_stored(&self, key: &[u8], stored: Option<&Value>) -> Result<(), Status> {

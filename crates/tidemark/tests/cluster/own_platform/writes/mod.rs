@@ -1,7 +1,9 @@
 //! What a write may change and what it may cost, over HTTP and with `tidemark put` and `delete`.
 
 mod budget;
+mod built_in_kinds;
 mod commands;
+mod deletions;
 mod kinds;
 mod lossless;
 mod races;
