@@ -18,7 +18,7 @@ def check(rig):
     (rig.dir / "moved.toml").write_text('[[collection]]\nplural = "pods"\nprefix = "moved"\n')
     rig.cache(FULL)
     need(listed(FULL, WEB), "the first list was refused")
-    apply(rig, "moved.toml") if CONTROL else move(rig, "/registry/", "/moved/")
+    apply(rig, "moved.toml", "--drop", "pods") if CONTROL else move(rig, "/registry/", "/moved/")
     rig.cache(FULL2, *(("--collections", "moved.toml") if CONTROL else ("--prefix", "/moved/")))
     time.sleep(7)
     status, body = get(FULL2, "/api/v1/namespaces/a/pods/web")

@@ -37,7 +37,7 @@ def check(rig):
 
     def start(text):
         (rig.dir / "kinds.toml").write_text("".join((KIND + text(case)).format(case) for case in cases))
-        apply(rig, "kinds.toml")
+        apply(rig, "kinds.toml", *["--drop", "prefix.example.com"] * any("prefix" in text(case) for case in cases))
         return [rig.cache(FULL, "--collections", "kinds.toml"), rig.cache(EDGE, "--collections", "kinds.toml", "--edge")]
 
     rig.store()

@@ -1,6 +1,7 @@
 //! `tidemark collections`: shows and changes the store's record of a prefix's collections.
 
 mod comparison;
+mod relocation;
 
 use std::collections::BTreeSet;
 use std::io::{Write, stdout};
@@ -17,6 +18,7 @@ use tonic::Status;
 use tonic::transport::Channel;
 
 use self::comparison::differences;
+use self::relocation::Relocation;
 use crate::config::REQUEST;
 use crate::endpoints::{Endpoints, explain};
 
@@ -35,7 +37,7 @@ pub enum Collections {
         /// The collections to serve beside the default ones [default: those that the store declares]
         #[arg(id = "name", value_name = "FILE")]
         file: Option<PathBuf>,
-        /// A declared collection that FILE leaves out on purpose, such as tasks.example.com. Its objects stay stored
+        /// A collection whose objects FILE stops serving on purpose, such as tasks.example.com. They stay stored
         #[arg(long, value_name = "RESOURCE", value_delimiter = ',', requires = "name", help_heading = REQUEST)]
         drop: Vec<String>,
         /// The caches' --tenant. It matters for a prefix that has no record
@@ -201,9 +203,16 @@ impl Store {
             (None, None) => Catalog::new(prefix, "")?,
         };
         let declared = catalog.declared_resources();
-        if let Some(kept) = dropped.iter().find(|it| declared.contains(*it)) {
+        let present = live_record(&stored).ok();
+        let present = present.and_then(|it| it.catalog(prefix).ok());
+        let mut relocations = present.map_or(Vec::new(), |it| Relocation::all(&it, &catalog));
+        let is_kept = |name: &&String| {
+            declared.contains(*name) && relocations.iter().all(|it| it.resource() != **name)
+        };
+        if let Some(kept) = dropped.iter().find(is_kept) {
             bail!("--drop names {kept}, which the file declares");
         }
+        relocations.retain(|it| !dropped.contains(&it.resource()));
         let write = match found {
             None => {
                 let write = stored.create(self, &catalog).await;
@@ -239,8 +248,16 @@ impl Store {
                 stored.replace(&record.of_tenant(&stored.tenant).renewed())
             }
         };
+        for relocation in &relocations {
+            relocation.check(self, 0).await?;
+        }
         let revision = self.write(write).await?;
-        Ok(format!("applied to {prefix} at revision {revision}\n"))
+        let applied = format!("applied to {prefix} at revision {revision}");
+        for relocation in &relocations {
+            let late = relocation.check(self, revision).await;
+            late.with_context(|| format!("{applied}, but a writer may have been running"))?;
+        }
+        Ok(applied + "\n")
     }
 
     async fn move_clients(

@@ -106,6 +106,30 @@ async fn a_file_drops_only_what_the_command_names() {
 }
 
 #[tokio::test]
+async fn a_kind_with_objects_gets_other_keys_only_if_they_are_copied_or_dropped() {
+    let cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    let apply_file = async |more| {
+        let file = write_file(&cluster, "next", more);
+        cluster.cli(&["collections", "apply", &file]).await
+    };
+    store.put_pod("a", "n1").await;
+    let refusal = apply_file("[[collection]]\nplural = 'pods'\nprefix = 'moved'").await;
+    assert!(refusal.failure().contains("--drop pods"));
+    apply_file("prefix = 'empty'").await.success();
+    apply_file("").await.success();
+
+    store.put("/registry/example.com/tasks/a/one", "{}").await;
+    for more in ["prefix = 'secrets/tasks'", "namespaced = false"] {
+        let refusal = apply_file(more).await.failure();
+        assert!(refusal.contains("--drop tasks.example.com"), "{refusal}");
+    }
+    store.put("/registry/secrets/tasks/a/one", "{}").await;
+    apply_file("prefix = 'secrets/tasks'").await.success();
+    apply(&cluster, "prefix = 'empty'").await;
+}
+
+#[tokio::test]
 async fn the_first_record_keeps_the_kinds_of_0_5() {
     let cluster = Cluster::start(1, 0).await;
     let agreed = json!({

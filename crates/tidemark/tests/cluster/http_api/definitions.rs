@@ -19,7 +19,7 @@ pub const BY_WISH: &str = "paths = { host = 'wish' }";
 pub const RECORD: &str = "/registry/tidemark%collections";
 
 /// Writes a file that declares tasks with `more`, and returns its path.
-fn write_file(cluster: &Cluster, name: &str, more: &str) -> String {
+pub fn write_file(cluster: &Cluster, name: &str, more: &str) -> String {
     let path = cluster.path().join(name);
     let kind = "group = 'example.com'\nversion = 'v1'\nkind = 'Task'\nplural = 'tasks'";
     let text = format!("[[collection]]\n{kind}\nowner = 'host'\n{more}");
@@ -35,10 +35,13 @@ pub fn declare(cluster: &Cluster, name: &str, more: &str) -> String {
 /// Has the store declare tasks with `more`, and returns the revision from which that holds.
 pub async fn apply(cluster: &Cluster, more: &str) -> i64 {
     let file = write_file(cluster, "applied", more);
-    let printed = cluster
-        .cli(&["collections", "apply", &file])
-        .await
-        .success();
+    let mut command = vec!["collections", "apply", &file];
+    // No test copies the tasks to their new keys.
+    command.extend(
+        more.starts_with("prefix")
+            .then_some("--drop=tasks.example.com"),
+    );
+    let printed = cluster.cli(&command).await.success();
     let revision = printed.split_whitespace().last().unwrap();
     revision.parse().unwrap()
 }
