@@ -141,6 +141,18 @@ impl Definitions {
         if let Some((pair, record)) = stored.record.as_ref().zip(stored.record()) {
             return self.after_write(own, record, Revision(pair.mod_revision));
         }
+        if let Some(to) = &stored.listed_as_moved_to {
+            return self.refused(own.refusal_after_move(to), self.revision);
+        }
+        // The lost record may have declared kinds and their writers, or have retired the prefix.
+        let has_defaults_only = own.catalog.declaration().is_some_and(|it| it.is_empty());
+        if stored.is_listed && has_defaults_only && self.revision == Revision(0) {
+            let (key, Own { prefix, tenant, .. }) = (record_key(&own.prefix), own);
+            let why = format!(
+                "the record of collections in {key} has been deleted: unless the clients of {prefix} have moved, put it back with `tidemark collections apply --prefix {prefix} --tenant {tenant} FILE`, where an empty file gives the default collections"
+            );
+            return self.refused(why, self.revision);
+        }
         // Caches with no file of their own would otherwise put back the default collections.
         let (catalog, record) = match self.revision > Revision(0) {
             true => (self.catalog.clone(), self.record.clone().renewed()),
@@ -183,9 +195,7 @@ impl Definitions {
         };
         let served = record.map_err(|why| unusable(&why)).and_then(|record| {
             if let Some(to) = &record.moved_to {
-                return Err(format!(
-                    "the clients of {prefix} have moved to {to}: give this cache --prefix {to}, or move them back with `tidemark collections move --from {to} --to {prefix}`"
-                ));
+                return Err(own.refusal_after_move(to));
             }
             if let Some(tenant) = record.tenant.as_ref().filter(|it| own.would_misroute(it)) {
                 return Err(format!(
@@ -277,6 +287,13 @@ impl Definitions {
 }
 
 impl Own {
+    fn refusal_after_move(&self, to: &str) -> String {
+        let prefix = &self.prefix;
+        format!(
+            "the clients of {prefix} have moved to {to}: give this cache --prefix {to}, or move them back with `tidemark collections move --from {to} --to {prefix}`"
+        )
+    }
+
     /// Whether it serves its prefix under the path of another. In front of kube-apiserver there are no
     /// such paths, since each cluster has its own CA.
     fn borrows_path(&self) -> bool {

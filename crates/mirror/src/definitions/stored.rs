@@ -32,6 +32,9 @@ pub struct Stored {
     pub(super) record: Option<KeyValue>,
     /// Whether it has had a record.
     pub is_listed: bool,
+    /// Where its clients have gone, by its listing, which outlives the deletion of a retired prefix.
+    /// Releases up to 0.8.0 note that only in the record.
+    pub(super) listed_as_moved_to: Option<String>,
     pub(super) of_0_5: Option<KeyValue>,
 }
 
@@ -70,6 +73,8 @@ impl Stored {
             tenant: normal_prefix(tenant),
             record,
             is_listed: listing.is_some(),
+            listed_as_moved_to: (listing.filter(|it| !it.value.is_empty()))
+                .map(|it| String::from_utf8_lossy(&it.value).into()),
             of_0_5,
         })
     }
@@ -100,7 +105,8 @@ impl Stored {
         let read_version = self.record.as_ref().map_or(0, |it| it.mod_revision);
         let key = record_key(&self.prefix);
         let mut write = put_if_unchanged(key, record.encode().into(), read_version);
-        (write.success).push(put(listing_key(&self.prefix), Bytes::new()));
+        let moved_to = record.moved_to.clone().unwrap_or_default();
+        (write.success).push(put(listing_key(&self.prefix), moved_to.into()));
         write
     }
 

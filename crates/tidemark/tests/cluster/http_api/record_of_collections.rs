@@ -167,6 +167,44 @@ async fn a_deleted_record_is_put_back_and_nothing_resumes_from_before() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_never_read_a_deleted_record_does_not_replace_it_by_the_defaults() {
+    let mut cluster = store_with_tasks().await;
+    let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
+    apply(&cluster, "").await;
+    store.delete(RECORD).await;
+    cluster.add_cache(&url, &[]).start();
+    let (cache, http) = (&cluster.caches[0], cluster.caches[0].http());
+    let is_refused = async |path| {
+        let reply = http.try_get(path).await;
+        reply.is_ok_and(|it| it.status == 429 && it.text().contains("has been deleted"))
+    };
+    until("the refusal", async || is_refused(TASKS).await).await;
+    assert!(is_refused(PODS).await);
+    assert_eq!(store.get(RECORD).await, None);
+    cache.reached(apply(&cluster, "").await).await;
+    assert_eq!(http.names(TASKS).await, ["one", "two"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retired_prefix_stays_retired_when_its_keys_are_deleted() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let (url, store) = (cluster.stores[0].url.clone(), cluster.stores[0].etcd());
+    let moving = ["collections", "move", "--from=/registry/", "--to=/blue/"];
+    cluster.cli(&moving).await.success();
+    store.delete(RECORD).await;
+    store.put_pod("stray", "n1").await;
+    let file = declare(&cluster, "own", "");
+    cluster.add_cache(&url, &[&file]).start();
+    let http = cluster.caches[0].http();
+    until("the refusal", async || {
+        let reply = http.try_get(PODS).await;
+        reply.is_ok_and(|it| it.status == 429 && it.text().contains("moved to /blue/"))
+    })
+    .await;
+    assert_eq!(store.get(RECORD).await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_record_that_a_cache_does_not_understand_is_refused_until_it_is_replaced() {
     let cluster = start_with_tasks().await;
     let (store, cache) = (cluster.stores[0].etcd(), &cluster.caches[0]);
