@@ -140,9 +140,9 @@ func TestAPowerCutOfEtcdAndItsCacheNeedsNoOperator(t *testing.T) {
 }
 
 // etcd takes its cluster id from its addresses, so one that is founded anew there has the same.
-func TestOnlyAChosenStateDirectoryRemembersAnEtcdThatWasEmptied(t *testing.T) {
+func TestEveryStateDirectoryRemembersAnEtcdThatWasEmptied(t *testing.T) {
 	t.Parallel()
-	for answer, launcher := range map[string][]string{needsOperator: nil, `"next"`: {"env", "-i"}} {
+	for answer, launcher := range map[string][]string{"gone back": nil, "another etcd": {"env", "-i"}} {
 		t.Run(answer, func(t *testing.T) {
 			t.Parallel()
 			etcd := harness.StartEtcd(t, 1)[0]
@@ -156,6 +156,8 @@ func TestOnlyAChosenStateDirectoryRemembersAnEtcdThatWasEmptied(t *testing.T) {
 			require.NoError(t, os.RemoveAll(etcd.DataDir))
 			etcd.Launch().Await()
 			awaitResume(t, cache.Launch().Await(), store, answer)
+			acceptRestore(t, etcd)
+			awaitResume(t, cache, store, `"next"`)
 		})
 	}
 }
@@ -179,7 +181,7 @@ func TestTheDefaultStateDirectoryKnowsItsEtcdByNotesOfTheLastRelease(t *testing.
 	cache.Crash()
 	rollBack()
 	sure(client.Put(harness.Context(t), "tidemark_etcd_history", "{}"))
-	awaitResume(t, cache.Launch().Await(), store, needsOperator)
+	awaitResume(t, cache.Launch().Await(), store, "gone back")
 }
 
 func TestAFullOrStalledDiskStopsNoCache(t *testing.T) {

@@ -153,6 +153,10 @@ impl Backend for EtcdSide {
         self.mirror.wait_for_restore_check().await;
     }
 
+    fn note_passed_on_write(&self, key: &[u8]) {
+        self.mirror.note_passed_on_write(key);
+    }
+
     /// Calls reach a restored etcd as soon as the cache has noticed. The verdict comes a moment later,
     /// and the new era only with the cache's new window.
     async fn ready_to_pass_on_revisions(&self) -> Result<(), Status> {

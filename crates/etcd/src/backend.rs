@@ -125,6 +125,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Waits for a short time, if [`Backend::validity`] has yet to be checked for restores.
     async fn wait_for_restore_check(&self) {}
 
+    /// Called when etcd has answered a client's request that may have written `key`.
+    fn note_passed_on_write(&self, _key: &[u8]) {}
+
     /// Waits until [`Backend::validity`] covers the server that calls go to.
     async fn ready_to_pass_on_revisions(&self) -> Result<(), Status> {
         Ok(())

@@ -87,8 +87,8 @@ async fn watch_for_restores(upstream: Arc<Upstream>) -> anyhow::Error {
 }
 
 async fn keep_witness(upstream: Arc<Upstream>, location: WitnessLocation) -> anyhow::Error {
-    let prefix = &upstream.settings.prefix;
-    upstream.restores.keep_witness(&location, prefix).await
+    let settings = &upstream.settings;
+    upstream.restores.keep_witness(&location, settings).await
 }
 
 async fn learn_members(upstream: Arc<Upstream>) -> anyhow::Error {

@@ -13,6 +13,8 @@ pub enum Verdict {
     Trusted,
     /// etcd was restored without a proper bump. Clients have to list again.
     Reused,
+    /// The cache's witness is of another etcd. Its clients have to list again, but not those of other caches.
+    OtherEtcd,
     /// etcd was restored before any cache kept a note, so only the operator knows how.
     Unexplained,
     /// etcd has not answered a reading since the cache connected to it.
@@ -20,6 +22,11 @@ pub enum Verdict {
 }
 
 impl Verdict {
+    /// Whether clients are told that their revisions are too old, and not to ask again later.
+    pub fn expires_revisions(self) -> bool {
+        matches!(self, Self::Reused | Self::OtherEtcd)
+    }
+
     /// What has happened and what ends it, unless revisions are trusted.
     pub fn explanation(self) -> Option<&'static str> {
         match self {
@@ -27,6 +34,11 @@ impl Verdict {
             Self::Reused => Some(
                 "etcd has gone back to an earlier state and may use revisions twice, so every watch or page from a revision is refused; \
                  restore it again with --bump-revision, or restart its clients and run `tidemark accept-restore`",
+            ),
+            Self::OtherEtcd => Some(
+                "this cache's witness is of another etcd, so every watch or page from a revision is refused; if --upstream is right, \
+                 restart the clients, and then run `tidemark accept-restore`, or delete the cache's witness-* file in --state-dir \
+                 (by default /var/tmp/tidemark-UID) and restart it",
             ),
             Self::Unexplained => Some(
                 "etcd was restored at some time, and holds no note that says how, so every watch or page from a revision has to wait; \

@@ -47,7 +47,12 @@ fn a_floor_refuses_only_the_revisions_below_it_and_the_gravest_cause_is_given() 
 
 #[test]
 fn a_bad_verdict_refuses_every_revision_and_only_a_certain_one_makes_clients_list_again() {
-    for verdict in [Verdict::Reused, Verdict::Unexplained, Verdict::Unchecked] {
+    for verdict in [
+        Verdict::Reused,
+        Verdict::OtherEtcd,
+        Verdict::Unexplained,
+        Verdict::Unchecked,
+    ] {
         let (validity, why) = (
             Validity {
                 verdict,
@@ -57,7 +62,7 @@ fn a_bad_verdict_refuses_every_revision_and_only_a_certain_one_makes_clients_lis
         );
         assert!((1..=80).all(|revision| refusal(&validity, revision) == Some(why)));
         assert_eq!(validity.check_verdict(), Err(why));
-        assert_eq!(why.is_temporary(), verdict != Verdict::Reused);
+        assert_eq!(why.is_temporary(), !verdict.expires_revisions());
     }
 }
 

@@ -96,7 +96,11 @@ pub async fn write<B: Backend, Q: Message + Clone + 'static>(
             respond(call, outcome, layout).await
         }
         Authority::Upstream(etcd) if call.front.upstream_if_etcd().is_some() => {
-            Box::pin(write_at_etcd(call, &*etcd, request, &footprint, as_txn)).await
+            let reply = Box::pin(write_at_etcd(call, &*etcd, request, &footprint, as_txn)).await?;
+            for key in footprint.written_keys().filter_map(|it| it.single_key()) {
+                call.front.backend.note_passed_on_write(key);
+            }
+            Ok(reply)
         }
         Authority::Upstream(upstream) => {
             Box::pin(pass_on(call, &*upstream, request, &footprint)).await

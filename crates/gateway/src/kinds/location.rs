@@ -9,7 +9,6 @@ use futures::future::try_join_all;
 use http::header::WARNING;
 use http::{HeaderValue, StatusCode};
 use serde_json::Value;
-use tidemark_replica::Verdict;
 
 use super::hedge::hedged;
 use super::reason::Reason;
@@ -135,7 +134,7 @@ pub async fn confirm_override(shared: &Shared, kind: &Kind, source: &Pinned) -> 
         )
         && memory.restores() == restores
         // After a rollback, kube-apiserver's watch cache is ahead of its own etcd.
-        && memory.validity().await.verdict != Verdict::Reused
+        && !memory.validity().await.verdict.expires_revisions()
 }
 
 /// Lists one object. That bears the current revision of the kind's etcd, even if the kind is empty.

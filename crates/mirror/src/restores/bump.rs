@@ -12,11 +12,11 @@ use tokio::time::timeout;
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 
-use super::judge::Reading;
+use super::reading::Reading;
 use crate::timing::ETCD_PAST_SILENCE;
 use crate::upstream::own_request;
 
-const MIN_PAGE_KEYS: i64 = 1000;
+pub const MIN_PAGE_KEYS: i64 = 1000;
 /// etcd counts the rest of the range for each page, so pages grow with the number of keys.
 const MAX_PAGES: i64 = 64;
 
@@ -62,8 +62,13 @@ async fn search(
             Some(last) => keys.start = KeyRange::successor(&last.key),
             None => return Ok(false),
         }
-        limit = limit.max(page.count / MAX_PAGES);
+        limit = next_page_keys(limit, &page);
     }
+}
+
+/// How many keys to ask for after `page`, which had this `limit`.
+pub fn next_page_keys(limit: i64, page: &RangeResponse) -> i64 {
+    limit.max(page.count / MAX_PAGES)
 }
 
 /// The first of `revisions` that is not compacted, or else the last.
@@ -84,7 +89,7 @@ async fn oldest_readable(
 }
 
 /// Gives nothing if `revision` is compacted.
-async fn read_keys(
+pub async fn read_keys(
     channel: &Channel,
     keys: &KeyRange,
     revision: i64,

@@ -1,205 +1,64 @@
 //! Decides whether etcd has been restored so that one revision may name two states.
 //!
-//! Every revision takes an entry of etcd's Raft log, so the revision minus the Raft index, its *lead*,
-//! never rises. A restore keeps the revision and begins a new log. This is the decision alone, with no
-//! socket and no clock. journal/restores-of-etcd.md has the argument.
+//! This is the decision alone, with no socket and no clock. journal/restores-of-etcd.md has the argument, and
+//! journal/acceptances.md says what ends a verdict.
 
-use std::ops::RangeInclusive;
-
-use serde::{Deserialize, Serialize};
-
+use super::chronology::{Acceptance, Chronology, Epoch, Epochs};
+use super::memory::{Alarm, Finding, Memory, Recalled, Settled};
 use super::processes::Processes;
+use super::reading::{Mark, Note, Reading};
 use super::{Doubts, Unwitnessed, Verdict};
 
-/// The manual asks for a bump of 1,000,000,000. The rest is for the new log's entries that make no revision.
-const PROPER_BUMP: i64 = 900_000_000;
 /// The note is renewed this often, so that every backup holds one from near its own revision.
 const RENEWAL_REVISIONS: i64 = 100_000;
-/// A log makes no revision with its first entries: its first member, its first leader, and that member's address.
-const OPENING_ENTRIES: i64 = 3;
 
-/// A point in one Raft log. No later point of that log has a higher lead.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
-    /// etcd's own, which a restore may keep.
-    pub cluster_id: u64,
-    /// The committed index.
-    pub raft_index: i64,
-    /// At least the revision at that index.
-    pub revision: i64,
+/// One memory, the judge's own or that of an earlier run, as a reading leaves it.
+#[derive(Clone, Copy)]
+struct Weighed {
+    memory: Memory,
+    finding: Finding,
+    /// Whether etcd has done so since the memory's last reading, and has lost nothing.
+    has_kept_running: bool,
+    settled: Settled,
 }
 
-/// What caches keep in etcd, and so in each of its backups.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Note {
-    /// Where the log stood just before the note was written.
-    pub mark: Mark,
-    /// The highest revision that a client may hold, of this history or of a lost one.
-    pub highest: i64,
-    /// Whether the verdict is [`Verdict::Reused`].
-    pub is_reused: bool,
-    /// Whether a cache wrote it. Where only the operator may, it can be of any age.
-    pub is_renewed: bool,
-    /// It grows whenever the operator says that no client holds a lost revision.
-    pub acceptances: u64,
-    /// Where etcd stood when a starting or returning cache last found that it had had the chance to go back. An
-    /// earlier revision may be one of a lost history, even of one that had branched off before this note.
-    #[serde(default)]
-    pub floor: i64,
-    /// For each such chance, the revisions from the last that a cache could vouch for until one looked again.
-    #[serde(default)]
-    pub unwitnessed: Unwitnessed,
-    /// Those that caches last saw running with this history.
-    #[serde(default)]
-    pub processes: Processes,
-    /// The Raft term then. It is zero in a note of 0.6.0.
-    #[serde(default)]
-    pub term: u64,
-    /// The revision after the last at which a cache has served a wrong copy from other caches. Any cache
-    /// that ran before it may have given that copy, or taken over its clients.
-    #[serde(default)]
-    pub wrong_copy: i64,
-    /// Those caches may have served it up to just before this, since each hears of it in its own time. Unlike
-    /// the floor, this holds for running caches too.
-    #[serde(default)]
-    pub wrong_until: i64,
-}
-
-/// What one run of one server has answered to a linearizable read, to `Status`, and to another such read.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Reading {
-    /// What the first read found.
-    pub note: Option<Note>,
-    /// The revision in the status, which is at least the first read's. etcd reads it before the index.
-    pub revision: i64,
-    /// The index in the status, with the revision of the last read.
-    pub mark: Mark,
-    /// Whether a write was found in its [gap](Self::gap). It is looked for only if [`Judge::relies_on_gap`].
-    pub has_write_in_gap: bool,
-    /// The revision of etcd's compaction, if that search was made.
-    pub oldest_readable: i64,
-    /// The Raft term in the status.
-    pub term: u64,
-    /// Those that ran just before it. They are read only now and then.
-    pub processes: Processes,
-    /// Whether this run of this server has answered an earlier reading.
-    pub is_from_known_server: bool,
-    /// Whether it ran at the same time as one that has.
-    pub has_run_beside_known_server: bool,
-    /// Whether no such server has answered for a long time.
-    pub was_away: bool,
-    /// Whether that server is a cache, behind which etcd's restarts do not show.
-    pub is_from_cache: bool,
-    /// What an earlier run of the cache knew of this etcd, compared with it already.
-    pub recalled: Option<Memory>,
-    /// Whether the cache's witness needs a newer note.
-    pub is_note_too_old: bool,
-}
-
-impl Reading {
-    /// Revisions just below its log, which a proper restore has skipped.
-    pub fn gap(&self) -> RangeInclusive<i64> {
-        self.lead() - PROPER_BUMP + 1..=self.lead() + OPENING_ENTRIES
-    }
-
-    /// At most the log's true lead, and so at most the revision that the log began with.
-    fn lead(&self) -> i64 {
-        self.revision - self.mark.raft_index
-    }
-
-    /// Whether it cannot come from later in the log of `mark`.
-    pub(super) fn breaks(&self, mark: Mark) -> bool {
-        self.mark.cluster_id != mark.cluster_id
-            || self.revision < mark.revision
-            // A member that lags can have a higher lead, but not with a higher revision.
-            || (self.revision > mark.revision && self.lead() > mark.revision - mark.raft_index)
-    }
-
-    /// Whether its log cannot have begun empty. Such a log opens at revision 1.
-    fn shows_any_restore(&self) -> bool {
-        self.breaks(Mark {
-            raft_index: OPENING_ENTRIES,
-            revision: 1,
-            ..self.mark
-        })
-    }
-
-    /// Whether some of etcd has kept running since it ran as `processes`, in `term`. A restart of all of it
-    /// takes an election. So where etcd's metrics cannot be read, every election may have been one.
-    fn has_run_since(&self, processes: Processes, term: u64) -> bool {
-        processes.has_survivor_in(self.processes)
-            || (term == self.term && !processes.shares_member_with(self.processes))
-    }
-
-    /// The note by which the operator accepts etcd as it is, at `unix_micros`.
-    pub fn acceptance(&self, unix_micros: u64) -> Note {
-        // With no note, no cache has told the operator to restart the clients.
-        let floor = match self.note {
-            None if self.shows_any_restore() => self.revision,
-            note => note.map_or(0, |it| it.floor.min(self.revision)),
-        };
-        Note {
-            mark: self.mark,
-            highest: self.mark.revision,
-            is_reused: false,
-            is_renewed: false,
-            // A mere count goes back with etcd's disk, and a cache that was away would raise a new alarm.
-            acceptances: unix_micros.max(self.note.map_or(0, |it| it.acceptances) + 1),
-            floor,
-            term: self.term,
-            ..Note::default()
-        }
-    }
-}
-
-/// The part of a [`Judge`] that outlasts a restart of its cache, in the witness.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Memory {
-    /// The cache's last.
-    pub mark: Mark,
-    /// As in [`Note::highest`].
-    pub highest: i64,
-    /// As of the last note that the cache read.
-    pub acceptances: u64,
-    /// Whether etcd is known to lack writes that clients may have seen.
-    pub is_lost: bool,
-    /// As in [`Note::wrong_copy`].
-    #[serde(default)]
-    pub wrong_copy: i64,
-}
-
-impl Memory {
-    /// What two earlier runs of a cache know between them.
-    pub(super) fn joined(self, other: Self) -> Self {
+impl Weighed {
+    fn of(recalled: &Recalled, reading: &Reading, is_own_witness: bool) -> Self {
+        let has_kept_running = recalled.has_run_until(reading)
+            || (is_own_witness && recalled.finding == Finding::Kept);
         Self {
-            highest: self.highest.max(other.highest),
-            is_lost: self.is_lost || other.is_lost,
-            wrong_copy: self.wrong_copy.max(other.wrong_copy),
-            ..self
+            memory: recalled.memory,
+            finding: recalled.finding,
+            has_kept_running,
+            settled: recalled.settled_by(reading, has_kept_running),
         }
     }
 
-    /// Whether the operator has accepted etcd since, or another cache has found it restored above all this.
-    pub(super) fn is_settled_by(&self, reading: &Reading) -> bool {
-        let sound = reading.note.filter(|it| !reading.breaks(it.mark));
-        sound.is_some_and(|it| it.acceptances > self.acceptances || reading.lead() > self.highest)
+    /// Whether it has led to `finding`, and no acceptance excuses that.
+    fn shows(&self, finding: Finding) -> bool {
+        self.finding == finding && self.settled != Settled::All
     }
 }
 
 /// What one cache remembers between readings.
 #[derive(Clone, Debug, Default)]
 pub struct Judge {
-    verdict: Verdict,
+    alarm: Alarm,
+    is_unexplained: bool,
+    has_witness_of_other_etcd: bool,
     mark: Option<Mark>,
     /// As in [`Note::highest`].
     highest: i64,
-    /// As of the last note that it read.
+    /// As in [`Memory::acceptances`].
     acceptances: u64,
+    chronology: Chronology,
     /// One that it has judged already. It stays in etcd if no cache may write.
     broken_note: Option<Note>,
     has_lost_writes: bool,
     has_seen_restore: bool,
     doubts: Doubts,
+    /// Those of the caches whose data it has taken. They are not written to the note.
+    inherited: Doubts,
     /// Those that it has read since etcd last had the chance to go back.
     processes: Processes,
     /// That of its last reading.
@@ -217,12 +76,32 @@ pub struct Judge {
 impl Judge {
     /// As of the last reading.
     pub fn verdict(&self) -> Verdict {
-        self.verdict
+        match self {
+            _ if self.alarm != Alarm::None => Verdict::Reused,
+            _ if self.is_unexplained => Verdict::Unexplained,
+            _ if self.has_witness_of_other_etcd => Verdict::OtherEtcd,
+            _ => Verdict::Trusted,
+        }
     }
 
     /// Likewise.
     pub fn doubts(&self) -> Doubts {
-        self.doubts
+        self.doubts.joined(self.inherited)
+    }
+
+    /// Adds the doubts that came with another cache's data. An acceptance ends them.
+    pub fn inherit(&mut self, doubts: Doubts) {
+        self.inherited = self.inherited.joined(doubts);
+    }
+
+    /// Notes that the cache has dropped all data that it took from others.
+    pub fn disinherit(&mut self) {
+        self.inherited = Doubts::default();
+    }
+
+    /// If so, that witness has to stay as it is. It still counts once `--upstream` has been corrected.
+    pub fn has_witness_of_other_etcd(&self) -> bool {
+        self.has_witness_of_other_etcd
     }
 
     /// Whether any reading has shown a restore.
@@ -232,13 +111,21 @@ impl Judge {
 
     /// What the cache has to know after its own restart. It is `None` before the first reading.
     pub fn memory(&self) -> Option<Memory> {
-        Some(Memory {
-            mark: self.mark?,
+        self.mark.map(|_| self.own_memory())
+    }
+
+    fn own_memory(&self) -> Memory {
+        Memory {
+            mark: self.mark.unwrap_or_default(),
             highest: self.highest,
             acceptances: self.acceptances,
-            is_lost: self.has_lost_writes || self.verdict == Verdict::Reused,
+            is_lost: self.alarm != Alarm::None,
+            is_bumped: self.alarm == Alarm::Bumped,
             wrong_copy: self.wrong_copy,
-        })
+            chronology: self.chronology,
+            processes: self.processes,
+            term: self.term,
+        }
     }
 
     /// See [`Note::wrong_copy`].
@@ -282,7 +169,9 @@ impl Judge {
     /// that takes its place is then judged as a restore.
     pub fn saw_store(&mut self, cluster_id: u64, revision: i64) {
         self.saw(revision);
-        (self.verdict, self.doubts) = (Verdict::Trusted, Doubts::default());
+        (self.alarm, self.is_unexplained) = (Alarm::None, false);
+        (self.has_witness_of_other_etcd, self.doubts) = (false, Doubts::default());
+        self.chronology.epoch = Epoch::OF_STORE;
         (self.wrong_copy, self.wrong_until) = (0, 0);
         self.mark = Some(Mark {
             cluster_id,
@@ -293,56 +182,101 @@ impl Judge {
 
     /// The verdict that `reading` would lead to.
     pub fn verdict_after(&self, reading: &Reading) -> Verdict {
+        self.after(reading).verdict()
+    }
+
+    fn after(&self, reading: &Reading) -> Self {
         let mut trial = self.clone();
         trial.judge(reading);
-        trial.verdict
+        trial
+    }
+
+    /// Whether the refusal of revisions would end once every key had a new one.
+    pub fn awaits_rewrite(&self) -> bool {
+        self.alarm == Alarm::Bumped
     }
 
     /// Whether a write in the gap of `reading` would change that verdict.
     pub fn relies_on_gap(&self, reading: &Reading) -> bool {
         let with_write = Reading {
             has_write_in_gap: true,
-            ..*reading
+            ..reading.clone()
         };
-        self.verdict_after(reading) != self.verdict_after(&with_write)
+        self.after(reading).alarm != self.after(&with_write).alarm
     }
 
     /// Takes a reading that began after the last one had ended. Returns the note to write, if one is due.
     pub fn judge(&mut self, reading: &Reading) -> Option<Note> {
-        let recalls_loss = reading.recalled.is_some_and(|it| it.is_lost);
-        let sound = reading.note.filter(|it| !reading.breaks(it.mark));
-        let broken = reading.note.filter(|_| sound.is_none());
-        self.has_seen_restore |= self.has_lost_writes
-            || recalls_loss
-            || self.mark.is_some_and(|it| reading.breaks(it))
+        let (sound, broken) = (
+            reading.sound_note().copied(),
+            reading.broken_note().copied(),
+        );
+        let own = self.weigh_own(reading);
+        let recalled =
+            Vec::from_iter((reading.recalled.iter()).map(|it| Weighed::of(it, reading, false)));
+        self.has_seen_restore |= own.finding == Finding::Lost
             || (reading.note).is_some_and(|it| it.is_reused || broken.is_some());
-        if sound.is_some_and(|it| it.acceptances > self.acceptances) {
+        let mut knows_history = self.mark.is_some();
+        if own.settled != Settled::Nothing {
             *self = Self {
                 has_seen_restore: self.has_seen_restore,
                 ..Self::default()
             };
         }
-        self.saw(reading.recalled.map_or(0, |it| it.highest));
-        let is_restored = std::mem::take(&mut self.has_lost_writes)
-            || recalls_loss
-            || self.mark.is_some_and(|it| reading.breaks(it))
-            || (broken.is_some() && broken != self.broken_note);
-        self.verdict = match (self.verdict, sound) {
-            (_, Some(note)) if note.is_reused => Verdict::Reused,
-            _ if is_restored && self.is_proper(reading, sound, broken) => Verdict::Trusted,
-            _ if is_restored => Verdict::Reused,
-            (Verdict::Unexplained, Some(_)) => Verdict::Trusted,
-            (_, None) if self.mark.is_none() && reading.shows_any_restore() => Verdict::Unexplained,
-            (verdict, _) => verdict,
-        };
+        let mut is_restored = broken.is_some() && broken != self.broken_note;
+        if own.shows(Finding::Lost) {
+            is_restored = true;
+            self.saw(own.memory.highest);
+        }
+        // After an export, clients can hold no revision that the new etcd will issue.
+        self.has_witness_of_other_etcd |= ([&own].into_iter().chain(&recalled)).any(|it| {
+            it.shows(Finding::OtherEtcd)
+                && (it.memory.is_lost || !reading.has_judged_log_above(it.memory.highest))
+        });
+        let mut wrong_copy = sound.map_or(0, |it| it.wrong_copy);
+        for it in (recalled.iter()).filter(|it| it.shows(Finding::Kept) || it.shows(Finding::Lost))
+        {
+            let Memory {
+                is_lost,
+                is_bumped,
+                highest,
+                ..
+            } = it.memory;
+            let is_unsettled = it.settled == Settled::Nothing;
+            let alarm = Alarm::of(is_lost && is_unsettled, is_bumped);
+            // An old witness may be from before a restore that has been judged since.
+            if reading.has_judged_log_above(highest) {
+                self.alarm = self.alarm.max(alarm.after_proper_restore());
+                continue;
+            }
+            self.alarm = self.alarm.max(alarm);
+            if is_unsettled || it.finding == Finding::Lost {
+                self.saw(highest);
+            }
+            if is_unsettled {
+                wrong_copy = wrong_copy.max(it.memory.wrong_copy);
+            }
+            (knows_history, is_restored) = (true, is_restored || it.finding == Finding::Lost);
+        }
+        self.has_seen_restore |= is_restored || self.alarm != Alarm::None;
+
+        if is_restored {
+            let earlier = self.alarm.max(broken.map_or(Alarm::None, |it| it.alarm()));
+            self.alarm = match self.is_proper(reading, knows_history) {
+                true => earlier.after_proper_restore(),
+                false => Alarm::Raised,
+            };
+        }
+        self.alarm = self.alarm.max(sound.map_or(Alarm::None, |it| it.alarm()));
+        self.is_unexplained = !is_restored
+            && sound.is_none()
+            && (self.is_unexplained || (self.mark.is_none() && reading.shows_any_restore()));
+        self.update_chronology(reading, &own, &recalled);
         self.update_doubts(reading, sound, is_restored);
-        self.saw_wrong_copy(sound.map_or(0, |it| it.wrong_copy));
+        self.saw_wrong_copy(wrong_copy);
         self.saw_wrong_until(sound.map_or(0, |it| it.wrong_until));
-        self.saw_wrong_copy(reading.recalled.map_or(0, |it| it.wrong_copy));
         self.saw(reading.mark.revision);
         self.saw(reading.note.map_or(0, |it| it.highest));
-        // A client may delete the note. The next one has to settle old witnesses all the same.
-        self.acceptances = reading.note.map_or(self.acceptances, |it| it.acceptances);
         self.broken_note = broken;
         // At the same revision a restore does not show yet, and a new mark would hide it for good.
         if is_restored || (self.mark).is_none_or(|it| reading.revision > it.revision) {
@@ -351,21 +285,117 @@ impl Judge {
         self.note_to_write(reading, sound)
     }
 
+    fn weigh_own(&mut self, reading: &Reading) -> Weighed {
+        let is_broken = self.mark.is_some_and(|it| reading.breaks(it));
+        let mut has_lost_writes = std::mem::take(&mut self.has_lost_writes);
+        // etcd has kept running and its history, so one of the two caches has had a wrong copy.
+        if has_lost_writes && !is_broken && reading.is_from_cache && self.is_in_own_term(reading) {
+            has_lost_writes = false;
+            self.saw_wrong_copy(reading.mark.revision + 1);
+        }
+        let own = Recalled {
+            memory: self.own_memory(),
+            finding: match is_broken || has_lost_writes {
+                true => Finding::Lost,
+                false => reading.own_finding,
+            },
+            is_from_elsewhere: false,
+        };
+        Weighed::of(&own, reading, self.is_own_witness(reading))
+    }
+
+    /// Whether etcd has had neither a restart nor an election since the last reading.
+    fn is_in_own_term(&self, reading: &Reading) -> bool {
+        let noted = reading.chronology().epoch;
+        (reading.term != 0 && reading.term == self.term)
+            && (noted != Epoch::NONE && noted == self.chronology.epoch)
+            && reading.has_run_since_note()
+    }
+
+    /// Whether the cache has seen one of etcd's processes run since its last reading.
+    fn is_own_witness(&self, reading: &Reading) -> bool {
+        self.mark.is_some()
+            && !reading.is_from_cache
+            && (reading.is_from_known_server
+                || reading.has_run_beside_known_server
+                || self.processes.has_survivor_in(reading.processes))
+    }
+
+    /// Finds the reading's epoch, and pools what the note and the memories know of the latest acceptance.
+    fn update_chronology(&mut self, reading: &Reading, own: &Weighed, recalled: &[Weighed]) {
+        let (noted, last) = (reading.chronology(), own.memory.chronology.epoch);
+        let mut known = noted.begun().union(own.memory.chronology.known);
+        if !own.has_kept_running {
+            known = known.with(last);
+        }
+        known =
+            (recalled.iter()).fold(known, |known, it| known.union(it.memory.chronology.begun()));
+        // An acceptance after an election takes the note's epoch for ended, so it must not go on.
+        let goes_on = |epoch| epoch != Epoch::NONE && !noted.acceptance.follows.contains(epoch);
+        let epoch = match () {
+            () if reading.has_run_since_note() && goes_on(noted.epoch) => noted.epoch,
+            () if own.has_kept_running && goes_on(last) => last,
+            () => known.next(reading.nonce),
+        };
+
+        let mut number = reading.note.map_or(0, |it| it.acceptances);
+        let mut acceptance = noted.acceptance;
+        let mut is_in_this_run = reading.has_run_since_acceptance();
+        let mut earlier = Epochs::default();
+        for it in [own].into_iter().chain(recalled) {
+            let Memory {
+                acceptances,
+                chronology,
+                ..
+            } = it.memory;
+            if it.settled != Settled::Nothing && chronology.epoch != Epoch::NONE {
+                // This tells the caches that return after etcd's next restart.
+                earlier = earlier.union(chronology.begun());
+                is_in_this_run |= it.has_kept_running;
+            } else if it.has_kept_running && acceptances >= number {
+                // A client may delete the note, and a starting or an older cache may write the next.
+                if acceptances > number || (noted.epoch == Epoch::NONE && !is_in_this_run) {
+                    (number, acceptance, is_in_this_run) =
+                        (acceptances, chronology.acceptance, false);
+                }
+                earlier = earlier.union(chronology.acceptance.follows);
+                is_in_this_run |= chronology.has_run_since_acceptance();
+            }
+        }
+        let earlier = earlier.without(epoch).without(acceptance.lasts_into);
+        let acceptance = match number {
+            0 => Acceptance::default(),
+            _ => Acceptance {
+                lasts_into: if is_in_this_run {
+                    epoch
+                } else {
+                    acceptance.lasts_into
+                },
+                follows: acceptance.follows.union(earlier),
+                ..acceptance
+            },
+        };
+        (self.acceptances, self.chronology) = (
+            number,
+            Chronology {
+                epoch,
+                known,
+                acceptance,
+            },
+        );
+    }
+
     /// A cache that has seen one of etcd's processes run throughout needs nobody's word. Any other takes
     /// over the note's doubts, and adds to them unless the note shows that etcd has kept running.
     fn update_doubts(&mut self, reading: &Reading, sound: Option<Note>, is_restored: bool) {
         let (is_starting, noted) = (self.mark.is_none(), sound.unwrap_or_default());
-        let is_own_witness = !is_starting
-            && !reading.is_from_cache
-            && (reading.is_from_known_server
-                || reading.has_run_beside_known_server
-                || self.processes.has_survivor_in(reading.processes));
+        let is_own_witness = self.is_own_witness(reading);
         let (processes, term) = match noted.term {
             0 => (self.processes, self.term),
             term => (noted.processes, term),
         };
         // Once another cache has found a restore proper, this one is like any that comes later.
-        let finds_restore = is_restored && (sound.is_none() || self.verdict != Verdict::Trusted);
+        let finds_restore = is_restored && (sound.is_none() || self.alarm == Alarm::Raised);
         let may_have_gone_back = !(finds_restore || is_own_witness || reading.is_from_cache)
             && term != 0
             && !reading.has_run_since(processes, term);
@@ -402,11 +432,12 @@ impl Judge {
     }
 
     /// Whether the new history lies above all that a client can hold of a lost one.
-    fn is_proper(&self, reading: &Reading, sound: Option<Note>, broken: Option<Note>) -> bool {
+    fn is_proper(&self, reading: &Reading, knows_history: bool) -> bool {
+        let (sound, broken) = (reading.sound_note(), reading.broken_note());
         // Nobody may have seen how far the lost history came, so only a large bump is safe.
         let near_backup = match broken {
             Some(note) if note.is_renewed => Some(note.mark.revision),
-            _ => (self.mark.is_some() || reading.recalled.is_some()).then_some(self.highest),
+            _ => knows_history.then_some(self.highest),
         };
         // The note may be from before an earlier restore, whose bump proves nothing about this one.
         let is_bumped =
@@ -417,7 +448,6 @@ impl Judge {
     }
 
     fn note_to_write(&self, reading: &Reading, sound: Option<Note>) -> Option<Note> {
-        let is_reused = self.verdict == Verdict::Reused;
         let noted = sound.unwrap_or_default();
         let (processes, term) = match reading.is_from_cache {
             // It must not remove the evidence before a cache that can judge it has come.
@@ -429,29 +459,53 @@ impl Judge {
             false if reading.note.is_none() => (self.processes, reading.term),
             false => (noted.processes.updated(reading.processes), reading.term),
         };
+        let (acceptances, chronology) = match (reading.is_from_cache, reading.note) {
+            (true, Some(note)) => (note.acceptances, note.chronology),
+            (true, None) => (self.acceptances, Chronology::default()),
+            (false, _) => {
+                let known = self.chronology.begun();
+                (
+                    self.acceptances,
+                    Chronology {
+                        known,
+                        ..self.chronology
+                    },
+                )
+            }
+        };
+        // Only an acceptance needs all epochs, and an older cache drops them whenever it writes.
+        let awaits_acceptance = self.verdict() != Verdict::Trusted;
+        let has_chronology = |it: Chronology| {
+            it.epoch == Epoch::NONE
+                || ((it.epoch, it.acceptance) == (chronology.epoch, chronology.acceptance)
+                    && (!awaits_acceptance || it.known == chronology.known))
+        };
         let floor = self.doubts.floor.max(noted.floor);
         let unwitnessed = self.doubts.unwitnessed.union(noted.unwitnessed);
         let is_current = sound.is_some_and(|it| {
             it.is_renewed
                 && !reading.is_note_too_old
-                && (it.is_reused, it.floor, it.unwitnessed) == (is_reused, floor, unwitnessed)
+                && (it.alarm(), it.floor, it.unwitnessed) == (self.alarm, floor, unwitnessed)
                 && (it.term, it.wrong_copy) == (term, self.wrong_copy)
-                && it.wrong_until == self.wrong_until
+                && (it.wrong_until, it.acceptances) == (self.wrong_until, acceptances)
+                && has_chronology(it.chronology)
                 && it.processes.include(processes)
                 && reading.mark.revision - it.mark.revision < RENEWAL_REVISIONS
         });
-        (!is_current && self.verdict != Verdict::Unexplained).then_some(Note {
+        (!is_current && self.verdict() != Verdict::Unexplained).then_some(Note {
             mark: reading.mark,
             highest: self.highest,
-            is_reused,
+            is_reused: self.alarm != Alarm::None,
+            is_bumped: self.awaits_rewrite(),
             is_renewed: true,
-            acceptances: self.acceptances,
+            acceptances,
             floor,
             unwitnessed,
             processes,
             term,
             wrong_copy: self.wrong_copy,
             wrong_until: self.wrong_until,
+            chronology,
         })
     }
 }

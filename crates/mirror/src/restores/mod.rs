@@ -1,9 +1,14 @@
 //! Keeps the verdict on restores of etcd up to date: takes readings, has them judged, and writes the note.
 
 mod bump;
+mod chronology;
 mod judge;
+mod memory;
 mod note;
+mod passed_on;
 mod processes;
+mod reading;
+mod rewrite;
 #[cfg(test)]
 mod tests;
 mod witness;
@@ -21,17 +26,22 @@ pub use tidemark_replica::{Doubts, Spans as Unwitnessed, Verdict};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-pub use self::judge::{Judge, Mark, Memory, Note, Reading};
+pub use self::judge::Judge;
+use self::memory::Finding;
+pub use self::memory::Memory;
 pub use self::note::{NOTE_KEY, accept_restore};
 use self::note::{Stamp, StoredNote};
+use self::passed_on::UnreadKeys;
 pub use self::processes::Processes;
+pub use self::reading::{Mark, Note, Reading};
+pub use self::rewrite::rewrite_reused_keys;
 pub(crate) use self::witness::Events;
 pub use self::witness::Location as WitnessLocation;
-use self::witness::{Evidence, Keeper, Witness};
-use crate::Era;
+use self::witness::{Evidence, Keeper, Witness, digest_of_addresses};
 use crate::barrier::Probe;
 use crate::timing::{PROBE_TIMEOUT, PROOF_TIMEOUT, duration_of};
 use crate::upstream::{Answer, Members, Server, ServerId, Upstream, absent_key, is_broken};
+use crate::{Era, Settings};
 
 /// How soon a cache hears of an acceptance, or of a restore that only another cache could notice.
 const READING_INTERVAL: Duration = Duration::from_secs(1);
@@ -66,6 +76,7 @@ pub(crate) struct Restores {
     /// Whether etcd itself has answered a probe. A cache with no file needs its evidence too, during a copy.
     follows_etcd: AtomicBool,
     keeper: Keeper,
+    unread: UnreadKeys,
     /// For the notes' stamps.
     random: Mutex<SmallRng>,
 }
@@ -97,13 +108,11 @@ struct State {
     evidence_era: Era,
     /// How many feeds have begun.
     feeds: u64,
-    /// Those of the cache's earlier runs, until they have been judged. The file stays as it is until then.
-    earlier_witnesses: Vec<Witness>,
+    /// The file stays as it is until these have been judged.
+    earlier_witnesses: Vec<EarlierWitness>,
     /// Whether the latest probe was answered by etcd itself, and the cache has a directory.
     keeps_witness: bool,
-    /// Those of the caches whose data it has taken. They end with the era, or with an acceptance.
-    inherited: Doubts,
-    /// What was taken before this era is gone.
+    /// What was taken from other caches before this era is gone.
     inheriting_era: Era,
     /// When it refuses the revisions so far once more, after it has found a wrong copy. The giver may have
     /// served that a moment longer, and ended before it could say so.
@@ -131,11 +140,20 @@ impl Occasion {
     }
 }
 
+/// What the cache knew before it last started, or before etcd last had the chance to go back.
+#[derive(Clone)]
+struct EarlierWitness {
+    witness: Witness,
+    is_of_this_run: bool,
+    /// It is set by the comparison.
+    finding: Finding,
+}
+
 struct TakenReading {
     reading: Reading,
     stored: StoredNote,
     /// Those that had yet to be judged when it began.
-    earlier_witnesses: Vec<Witness>,
+    earlier_witnesses: Vec<EarlierWitness>,
     /// The [`State::round`] in which it began.
     round: u64,
     /// The serial number of the latest connection when it began.
@@ -144,14 +162,15 @@ struct TakenReading {
 }
 
 impl TakenReading {
-    /// Compares the server with the witnesses of the cache's earlier runs, and drops those of another history.
+    /// Compares the server with the earlier witnesses.
     async fn recall(&mut self, upstream: &Upstream, server: &Server) -> anyhow::Result<()> {
-        for witness in std::mem::take(&mut self.earlier_witnesses) {
-            let comparing = witness.compare(upstream, server, (&self.reading, &self.stored));
-            if let Some(memory) = comparing.await? {
-                let known = self.reading.recalled.unwrap_or(memory);
-                self.reading.recalled = Some(known.joined(memory));
-                self.earlier_witnesses.push(witness);
+        for earlier in &mut self.earlier_witnesses {
+            let (found, is_own) = ((&self.reading, &self.stored), earlier.is_of_this_run);
+            let recalled = (earlier.witness.compare(upstream, server, found, is_own)).await?;
+            earlier.finding = recalled.finding;
+            match is_own {
+                true => self.reading.own_finding = recalled.finding.max(self.reading.own_finding),
+                false => self.reading.recalled.push(recalled),
             }
         }
         Ok(())
@@ -169,6 +188,7 @@ impl Restores {
             reading_wanted: Notify::new(),
             follows_etcd: false.into(),
             keeper: Keeper::default(),
+            unread: UnreadKeys::default(),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
         }
     }
@@ -182,7 +202,7 @@ impl Restores {
     pub fn inherit(&self, era: Era, doubts: Doubts) {
         self.change(|state| {
             if era >= state.inheriting_era {
-                state.inherited = state.inherited.joined(doubts);
+                state.judge.inherit(doubts);
             }
         });
     }
@@ -263,7 +283,8 @@ impl Restores {
             let mut state = self.state.lock();
             state.keeps_witness = keeps_witness;
             if answer.is_replaced || answer.identity != probe.identity {
-                (state.inherited, state.inheriting_era) = (Doubts::default(), probe.era.next());
+                state.judge.disinherit();
+                state.inheriting_era = probe.era.next();
             }
         }
         if !answer.store.is_etcd() {
@@ -337,17 +358,31 @@ impl Restores {
     }
 
     /// Ends only if the cache needs a witness, and its directory is set up wrongly.
-    pub async fn keep_witness(&self, location: &WitnessLocation, prefix: &str) -> anyhow::Error {
-        let recall = |found| {
+    pub async fn keep_witness(
+        &self,
+        location: &WitnessLocation,
+        settings: &Settings,
+    ) -> anyhow::Error {
+        let recall = |found: Vec<Witness>| {
             let mut state = self.state.lock();
-            (state.earlier_witnesses, state.round) = (found, state.round + 1);
+            found
+                .into_iter()
+                .for_each(|it| state.add_earlier_witness(it, false));
         };
-        let current = || self.state.lock().witness(prefix);
+        let current = || self.state.lock().witness(settings);
         self.keeper.run(location, recall, current).await
     }
 
     pub async fn keep_reading(&self, upstream: &Upstream) -> Infallible {
-        let members = &upstream.members;
+        tokio::select! {
+            biased;
+            never = self.keep_judging(upstream) => never,
+            never = self.keep_reading_back(&upstream.members) => never,
+        }
+    }
+
+    async fn keep_judging(&self, upstream: &Upstream) -> Infallible {
+        let (members, mut next_rewrite) = (&upstream.members, Instant::now());
         loop {
             let is_unchecked = |it: &Verdict| *it == Verdict::Unchecked;
             tokio::select! {
@@ -385,7 +420,21 @@ impl Restores {
                 sleep(READING_INTERVAL).await;
                 continue;
             }
+            let reading = taken.reading.clone();
             self.conclude(&server, taken).await;
+            let is_noted = reading.sound_note().is_some() && reading.awaits_rewrite();
+            if is_noted
+                && !server.is_cache()
+                && next_rewrite <= Instant::now()
+                && self.state.lock().judge.awaits_rewrite()
+                && let Err(why) = rewrite::finish_restore(server.channel(), &reading).await
+            {
+                tracing::error!(
+                    "etcd was restored as documented, but its keys need new revisions and this cache cannot write them; run `tidemark accept-restore`, with no restart of any client: {}",
+                    why.root_cause()
+                );
+                next_rewrite = Instant::now() + REFUSED_WRITE_PAUSE;
+            }
         }
     }
 
@@ -420,6 +469,7 @@ impl Restores {
                     has_run_beside_known_server: server.has_run_since(state.outlasted),
                     was_away: (state.last_answer).is_some_and(|it| it.elapsed() > LONGEST_ABSENCE),
                     is_from_cache: server.is_cache(),
+                    nonce: self.random.lock().random(),
                     ..reading
                 },
                 stored,
@@ -491,7 +541,7 @@ impl Restores {
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let result = change(&mut state);
-        *self.doubts.write() = state.judge.doubts().joined(state.inherited);
+        *self.doubts.write() = state.judge.doubts();
         for (known, now) in [
             (&self.wrong_copy, state.judge.wrong_copy()),
             (&self.wrong_until, state.judge.wrong_until()),
@@ -535,7 +585,22 @@ impl State {
             self.judge.saw(probe.known.0);
             self.judge.witness(probe.applied.0);
         }
-        if answer.is_replaced || answer.identity != probe.identity {
+        let is_new = self.unchecked != Some(server.id) && !self.judged.contains(&server.id);
+        let is_replaced = answer.is_replaced || answer.identity != probe.identity;
+        // Wherever etcd may have gone back, the cache asks all that it would ask after a restart of its own.
+        let may_have_restarted =
+            is_new && !server.has_run_since(self.outlasted) && self.earlier_witnesses.is_empty();
+        if (is_replaced || is_blind || may_have_restarted)
+            && !answer.is_cache
+            && let Some(mut witness) = self.present_witness(&upstream.settings)
+        {
+            if !is_replaced && !is_blind {
+                // The mirror has had the events replayed, and all the others may be about to do the same.
+                witness.evidence.checkpoints.clear();
+            }
+            self.add_earlier_witness(witness, true);
+        }
+        if is_replaced {
             self.round += 1;
             self.judged.clear();
             (self.last_judged, self.outlasted) = (None, 0);
@@ -546,14 +611,21 @@ impl State {
                 self.judge.saw_lost_writes();
             }
         } else if is_blind && !answer.is_cache {
-            // Nothing has shown that etcd still has what the cache has served, so it asks as after a restart.
+            // Nothing has shown that etcd still has what the cache has served.
             (self.round, self.unchecked) = (self.round + 1, None);
             self.judged.clear();
             self.judge.witness(0);
-            let witness = self.present_witness(&upstream.settings.prefix);
-            self.earlier_witnesses.extend(witness);
         }
         self.unchecked != Some(server.id) && !self.judged.contains(&server.id)
+    }
+
+    fn add_earlier_witness(&mut self, witness: Witness, is_of_this_run: bool) {
+        self.round += 1;
+        self.earlier_witnesses.push(EarlierWitness {
+            witness,
+            is_of_this_run,
+            finding: Finding::default(),
+        });
     }
 
     fn wants_processes(&self, now: Occasion) -> bool {
@@ -562,21 +634,22 @@ impl State {
     }
 
     fn would_raise_alarm(&self, reading: &Reading) -> bool {
-        let mut trial = self.judge.clone();
-        trial.judge(reading);
-        ![Verdict::Trusted, self.judge.verdict()].contains(&trial.verdict())
+        ![Verdict::Trusted, self.judge.verdict()].contains(&self.judge.verdict_after(reading))
     }
 
     /// What the file should hold now, unless it has to stay as it is.
-    fn witness(&self, prefix: &str) -> Option<Witness> {
-        let is_due = self.keeps_witness && self.earlier_witnesses.is_empty();
-        self.present_witness(prefix).filter(|_| is_due)
+    fn witness(&self, settings: &Settings) -> Option<Witness> {
+        let is_due = self.keeps_witness
+            && self.earlier_witnesses.is_empty()
+            && !self.judge.has_witness_of_other_etcd();
+        self.present_witness(settings).filter(|_| is_due)
     }
 
-    fn present_witness(&self, prefix: &str) -> Option<Witness> {
+    fn present_witness(&self, settings: &Settings) -> Option<Witness> {
         Some(Witness {
             root: self.root,
-            prefix: prefix.to_owned(),
+            prefix: settings.prefix.clone(),
+            addresses: Some(digest_of_addresses(&settings.upstream)),
             memory: self.judge.memory()?,
             evidence: self.evidence.clone(),
         })
@@ -585,6 +658,24 @@ impl State {
     fn take_note(&mut self, stored: &StoredNote) {
         self.root = stored.stamp.root.or(self.root).or(stored.root());
         self.evidence.add_note(stored);
+    }
+
+    /// Keeps what still holds of a witness that has been compared with an etcd at `revision`.
+    fn take_over(&mut self, earlier: &EarlierWitness, revision: i64) {
+        let Witness { root, evidence, .. } = &earlier.witness;
+        match earlier.finding {
+            Finding::Kept | Finding::Lost => self.root = self.root.or(*root),
+            Finding::OtherEtcd if earlier.is_of_this_run => self.root = None,
+            Finding::OtherEtcd | Finding::Excused => {}
+        }
+        if earlier.finding == Finding::Kept {
+            // etcd may refuse the new note that would cover them, as when it is full.
+            self.evidence.add_versions(evidence.latest.clone());
+            self.evidence.add_passed_on(evidence.passed_on.clone());
+        } else if earlier.is_of_this_run {
+            // Writes of a lost history would raise the alarm again after its acceptance.
+            self.evidence = Evidence::starting_at(revision);
+        }
     }
 
     /// Has a reading judged, and returns the note to write.
@@ -603,11 +694,7 @@ impl State {
         }
         self.earlier_witnesses.clear();
         for earlier in &taken.earlier_witnesses {
-            self.root = self.root.or(earlier.root);
-            // etcd may refuse the new note that would cover them, as when it is full.
-            if taken.reading.recalled.is_some_and(|it| !it.is_lost) {
-                self.evidence.add_versions(earlier.evidence.latest.clone());
-            }
+            self.take_over(earlier, taken.reading.revision);
         }
         self.take_note(&taken.stored);
         // A cache with no file compares its evidence only while it copies again.
@@ -615,7 +702,7 @@ impl State {
         let is_note_too_old = self.evidence.needs_new_note(taken.reading.revision);
         let reading = &Reading {
             is_note_too_old: needs_evidence && is_note_too_old,
-            ..taken.reading
+            ..taken.reading.clone()
         };
         self.last_judged = Some(server.clone());
         let server = server.id;
@@ -626,8 +713,6 @@ impl State {
         }
         self.judged.push_back(server);
         let was = self.judge.verdict();
-        let acceptances = |judge: &Judge| judge.memory().map(|it| it.acceptances);
-        let accepted_before = acceptances(&self.judge);
         if self
             .all_have_heard
             .take_if(|at| *at <= Instant::now())
@@ -636,11 +721,8 @@ impl State {
             self.judge.saw_wrong_until(reading.mark.revision + 1);
         }
         let note = self.judge.judge(reading);
-        if acceptances(&self.judge) > accepted_before {
-            self.inherited = Doubts::default();
-        }
         if self.judge.verdict() != was {
-            self.must_start_over = self.judge.verdict() == Verdict::Reused;
+            self.must_start_over = self.judge.verdict().expires_revisions();
             self.next_write = None;
         }
         note.filter(|_| self.next_write.is_none_or(|it| it <= Instant::now()))

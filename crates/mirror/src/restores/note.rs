@@ -20,7 +20,7 @@ use tonic::Code;
 use tonic::transport::Channel;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::judge::{Mark, Note, Reading};
+use super::reading::{Mark, Note, Reading};
 
 /// Where the note lies. A restore concerns every prefix, so all caches of one etcd share it.
 pub const NOTE_KEY: Bytes = Bytes::from_static(RESTORE_NOTE.as_bytes());
@@ -110,6 +110,23 @@ pub async fn get(channel: &Channel, key: Bytes, revision: i64) -> tonic::Result<
     Ok(found.into_inner())
 }
 
+/// Takes a reading on a connection that carries no probes.
+pub async fn read_alone(channel: &Channel) -> anyhow::Result<(Reading, StoredNote)> {
+    let last_read = async { Ok(get(channel, NOTE_KEY, 0).await?.header.unwrap_or_default()) };
+    let reading = read(channel, NOTE_KEY, last_read).await;
+    reading.context("cannot read etcd's status and its note")
+}
+
+pub fn is_unchanged(key: Bytes, mod_revision: i64) -> Compare {
+    Compare {
+        key,
+        target: CompareTarget::Mod.into(),
+        result: CompareResult::Equal.into(),
+        target_union: Some(TargetUnion::ModRevision(mod_revision)),
+        ..Compare::default()
+    }
+}
+
 /// Writes `note`, unless somebody has written another since `replaced`. Says whether it did, and what
 /// etcd holds now.
 pub async fn write(
@@ -126,13 +143,6 @@ pub async fn write(
     }
     let value = serde_json::to_vec(&Whole { note, stamp }).expect("it is plain data");
     let replaced = replaced.version.as_ref().map_or(0, |it| it.mod_revision);
-    let is_unchanged = Compare {
-        key: NOTE_KEY,
-        target: CompareTarget::Mod.into(),
-        result: CompareResult::Equal.into(),
-        target_union: Some(TargetUnion::ModRevision(replaced)),
-        ..Compare::default()
-    };
     let put = RequestPut(PutRequest {
         key: NOTE_KEY,
         value: value.into(),
@@ -144,7 +154,7 @@ pub async fn write(
     });
     let [put, get] = [put, get].map(|it| RequestOp { request: Some(it) });
     let request = TxnRequest {
-        compare: vec![is_unchanged],
+        compare: vec![is_unchanged(NOTE_KEY, replaced)],
         success: vec![put, get.clone()],
         failure: vec![get],
     };
@@ -157,6 +167,19 @@ pub async fn write(
     Ok((outcome.succeeded, StoredNote::of(stored)))
 }
 
+/// Says whether it has written `note` in the place of `replaced`.
+pub async fn write_acceptance(
+    channel: &Channel,
+    note: Note,
+    replaced: &StoredNote,
+) -> anyhow::Result<bool> {
+    let (root, id) = (replaced.root(), None);
+    let writing = write(channel, (note, Stamp { root, id }), replaced).await;
+    let (is_written, _) =
+        writing.with_context(|| format!("cannot write the key {}", NOTE_KEY.escape_ascii()))?;
+    Ok(is_written)
+}
+
 /// Tells all caches of the etcd at `channel` that no client holds a revision of a lost history.
 /// Returns the revision that etcd was at.
 pub async fn accept_restore(channel: &Channel, now: SystemTime) -> anyhow::Result<i64> {
@@ -166,19 +189,8 @@ pub async fn accept_restore(channel: &Channel, now: SystemTime) -> anyhow::Resul
         .as_micros() as u64;
     // Each cache writes the note once after a change, so another try soon wins.
     loop {
-        let last_read = async { Ok(get(channel, NOTE_KEY, 0).await?.header.unwrap_or_default()) };
-        let reading = read(channel, NOTE_KEY, last_read).await;
-        let (reading, stored) = reading.context("cannot read etcd's status and its note")?;
-        let (root, id) = (stored.root(), None);
-        let writing = write(
-            channel,
-            (reading.acceptance(unix_micros), Stamp { root, id }),
-            &stored,
-        )
-        .await;
-        let (is_written, _) =
-            writing.with_context(|| format!("cannot write the key {}", NOTE_KEY.escape_ascii()))?;
-        if is_written {
+        let (reading, stored) = read_alone(channel).await?;
+        if write_acceptance(channel, reading.acceptance(unix_micros), &stored).await? {
             return Ok(reading.mark.revision);
         }
     }

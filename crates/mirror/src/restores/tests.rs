@@ -1,9 +1,13 @@
 //! The judge against a model of etcd.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use super::Verdict::{Reused, Trusted, Unexplained};
+use super::memory::{Finding, Recalled};
 use super::{Judge, Mark, Note, Processes, Reading, Verdict};
 
 const BUMP: i64 = 1_000_000_000;
+static NONCES: AtomicU32 = AtomicU32::new(0);
 
 #[derive(Clone, Copy)]
 struct Etcd {
@@ -53,6 +57,7 @@ impl Etcd {
                 revision: self.revision,
             },
             term: self.term,
+            nonce: NONCES.fetch_add(1, Relaxed),
             processes: Processes::from_iter(
                 (1..)
                     .zip(self.processes)
@@ -161,8 +166,15 @@ fn only_the_first_cache_that_trusts_a_bump_has_to_search_its_gap() {
 }
 
 #[test]
-fn an_acceptance_or_a_proper_restore_ends_the_refusal_for_every_cache() {
-    for ending in [Etcd::accept, |it: &mut Etcd| *it = it.restored(BUMP)] {
+fn an_acceptance_or_a_proper_restore_and_a_rewrite_end_the_refusal_for_every_cache() {
+    let restore = |etcd: &mut Etcd| {
+        *etcd = etcd.restored(BUMP);
+        // The keys still have reused revisions.
+        assert_eq!(etcd.judged_by_new_cache(), Reused);
+        etcd.note = etcd.reading().acceptance_by_cache(&etcd.reading());
+        etcd.write(1);
+    };
+    for ending in [Etcd::accept, restore] {
         let (backup, mut running) = backup_and_cache();
         let mut etcd = backup.restored(0);
         assert_eq!(etcd.judged_by(&mut running), Reused);
@@ -191,7 +203,11 @@ fn an_acceptance_outlasts_the_deletion_of_the_note() {
     etcd.note = None;
     etcd.write(1);
     assert_eq!(etcd.judged_by(&mut cache), Trusted);
-    assert!(old_witness.is_settled_by(&etcd.reading()));
+    let recalled = Recalled {
+        memory: old_witness,
+        ..Recalled::default()
+    };
+    assert!(recalled.is_excused_by(&etcd.reading()));
 }
 
 #[test]
@@ -437,7 +453,10 @@ fn every_cache_hears_of_a_wrong_copy_from_the_note_or_from_its_own_witness() {
     let end = etcd.revision + 1;
     finder.saw_wrong_copy(end);
     restarted.judge(&Reading {
-        recalled: finder.memory(),
+        recalled: vec![Recalled {
+            memory: finder.memory().unwrap(),
+            ..Recalled::default()
+        }],
         ..etcd.reading()
     });
     assert_eq!(restarted.doubts().floor, end);
@@ -453,4 +472,80 @@ fn every_cache_hears_of_a_wrong_copy_from_the_note_or_from_its_own_witness() {
     etcd.judged_by(&mut running);
     etcd.judged_by(&mut finder);
     assert_eq!((finder.wrong_copy(), finder.doubts().floor), (end, end + 6));
+}
+
+#[test]
+fn an_acceptance_on_a_disk_that_is_put_back_ends_no_later_alarm() {
+    for has_seen_it in [true, false] {
+        let (backup, mut cache) = backup_and_cache();
+        let mut original = backup;
+        original.write(1000);
+        original.accept();
+        original.judged_by_new_cache();
+        if has_seen_it {
+            original.judged_by(&mut cache);
+        }
+        let mut restored = backup.restored(0);
+        restored.processes = [4, 5, 6];
+        assert_eq!(restored.judged_by(&mut cache), Reused);
+        (original.processes, original.term) = ([7, 8, 9], 3);
+        assert_eq!(original.judged_by(&mut cache), Reused);
+        assert_eq!(original.judged_by_new_cache(), Reused);
+    }
+}
+
+#[test]
+fn a_starting_cache_erases_no_acceptance_after_the_note_was_deleted() {
+    let (mut etcd, mut cache) = (Etcd::new(), Judge::default());
+    etcd.accept();
+    etcd.judged_by(&mut cache);
+    let accepted = etcd.note.unwrap().acceptances;
+    etcd.note = None;
+    etcd.write(1);
+    etcd.judged_by_new_cache();
+    etcd.judged_by(&mut cache);
+    assert_eq!(etcd.note.unwrap().acceptances, accepted);
+}
+
+#[test]
+fn a_cache_behind_another_blames_etcd_for_a_difference_only_if_that_has_had_the_chance_to_go_back()
+{
+    for (term, verdict) in [(2, Trusted), (3, Reused)] {
+        let (mut etcd, mut behind) = (Etcd::new(), Judge::default());
+        etcd.judged_by_new_cache();
+        let through_cache = |etcd: &Etcd| Reading {
+            is_from_cache: true,
+            processes: Processes::default(),
+            ..etcd.reading()
+        };
+        behind.judge(&through_cache(&etcd));
+        etcd.term = term;
+        behind.saw_lost_writes();
+        behind.judge(&through_cache(&etcd));
+        assert_eq!(behind.verdict(), verdict);
+        assert_eq!(
+            behind.doubts().may_be_lost(etcd.revision),
+            verdict == Trusted
+        );
+    }
+}
+
+#[test]
+fn a_witness_of_the_last_release_is_read_and_its_acceptance_still_counts() {
+    let released = r#"{"mark":{"cluster_id":1,"raft_index":9000,"revision":8000},"highest":8000,"acceptances":0,"is_lost":true}"#;
+    let recalled = Recalled {
+        memory: serde_json::from_str(released).unwrap(),
+        finding: Finding::Lost,
+        ..Recalled::default()
+    };
+    let mut etcd = Etcd::new();
+    for verdict in [Reused, Trusted] {
+        let reading = Reading {
+            recalled: vec![recalled],
+            ..etcd.reading()
+        };
+        assert_eq!(Judge::default().verdict_after(&reading), verdict);
+        etcd.accept();
+        (etcd.processes, etcd.term) = ([4, 5, 6], etcd.term + 1);
+    }
 }

@@ -6,10 +6,11 @@ use tidemark_proto::mvccpb::KeyValue;
 use tokio::time::timeout;
 use tonic::Code;
 
-use super::Witness;
 use super::evidence::{Checkpoint, RENEWAL_REVISIONS, Version, digest_of};
-use crate::restores::judge::{Memory, Reading};
+use super::{Witness, digest_of_addresses};
+use crate::restores::memory::{Comparison, Contents, Finding, Recalled};
 use crate::restores::note::{self, NOTE_KEY, StoredNote};
+use crate::restores::reading::Reading;
 use crate::timing::ETCD_PAST_SILENCE;
 use crate::upstream::{Server, Update, Upstream, Watch, WatchOptions, absent_key};
 
@@ -18,14 +19,6 @@ const MAX_REPLAY_REVISIONS: i64 = 3 * RENEWAL_REVISIONS;
 /// Caches of 0.7.0 drop the root, and each may have written the note once since the last that had it.
 const MAX_NOTES_SEARCHED: usize = 32;
 
-#[derive(Clone, Copy, PartialEq)]
-enum Finding {
-    Same,
-    Differs,
-    /// etcd has compacted it, or the cache may not read it.
-    Unknown,
-}
-
 /// The answer to a read of one key at one revision.
 enum Found {
     Version(Option<KeyValue>),
@@ -33,39 +26,55 @@ enum Found {
 }
 
 impl Witness {
-    /// What the judge has to recall along with `reading`, which found `stored`. It is `None` if the witness
-    /// speaks of another etcd, or of a history whose loss has been settled.
+    /// What the judge has to recall along with `reading`, which found `stored`.
     pub async fn compare(
         &self,
         upstream: &Upstream,
         server: &Server,
         (reading, stored): (&Reading, &StoredNote),
-    ) -> anyhow::Result<Option<Memory>> {
-        // Every etcd that is founded at one address gets the same cluster id. A directory that nobody
-        // chose outlives them all, and its witness must not condemn the next.
-        let is_chosen = (upstream.settings.witness.as_ref()).is_some_and(|it| it.is_chosen());
-        let is_of_this_etcd = (is_chosen && self.memory.mark.cluster_id == reading.mark.cluster_id)
-            || self.has_root_of(server, stored.clone()).await?;
-        if !is_of_this_etcd || self.memory.is_settled_by(reading) {
-            return Ok(None);
+        is_of_this_run: bool,
+    ) -> anyhow::Result<Recalled> {
+        let settings = &upstream.settings;
+        let has_same_id = self.memory.mark.cluster_id == reading.mark.cluster_id;
+        let has_moved =
+            (self.addresses).is_some_and(|it| it != digest_of_addresses(&settings.upstream));
+        let mut recalled = Recalled {
+            memory: self.memory,
+            finding: Finding::Excused,
+            is_from_elsewhere: has_moved && !has_same_id,
+        };
+        if recalled.is_excused_by(reading) {
+            return Ok(recalled);
         }
-        let is_lost = self.memory.is_lost
-            || reading.breaks(self.memory.mark)
-            || self.is_contradicted(upstream, server, reading).await?;
-        if is_lost {
+        // Every etcd that is founded at one address gets the same cluster id. A directory that nobody
+        // chose outlives them all, and its witness must not condemn the next for all of its caches.
+        let is_chosen = (settings.witness.as_ref()).is_some_and(|it| it.is_chosen());
+        let comparison = Comparison {
+            contents: self.compare_contents(upstream, server, reading).await?,
+            has_same_root: self.has_root_of(server, stored).await?,
+            is_tied_to_etcd: is_of_this_run || (is_chosen && has_same_id),
+        };
+        recalled.finding = comparison.finding();
+        if recalled.finding != Finding::Kept {
             // A proxy may have led those reads to a stray.
             server.probe().await?;
         }
-        Ok(Some(Memory {
-            is_lost,
-            ..self.memory
-        }))
+        Ok(recalled)
     }
 
-    async fn has_root_of(&self, server: &Server, mut stored: StoredNote) -> anyhow::Result<bool> {
+    /// See [`Comparison::has_same_root`].
+    async fn has_root_of(
+        &self,
+        server: &Server,
+        newest: &StoredNote,
+    ) -> anyhow::Result<Option<bool>> {
+        if self.root.is_none() {
+            return Ok(None);
+        }
+        let mut stored = newest.clone();
         for _ in 0..MAX_NOTES_SEARCHED {
-            if self.root.is_some() && stored.root() == self.root {
-                return Ok(true);
+            if stored.root() == self.root {
+                return Ok(Some(true));
             }
             let Some(later) = stored.version.filter(|it| it.version > 1) else {
                 break;
@@ -75,31 +84,32 @@ impl Witness {
                 Found::Unreadable => break,
             }
         }
-        Ok(false)
+        let has_dropped_root = newest.version.is_some() && newest.stamp.root.is_none();
+        Ok((!has_dropped_root).then_some(false))
     }
 
-    async fn is_contradicted(
+    async fn compare_contents(
         &self,
         upstream: &Upstream,
         server: &Server,
         reading: &Reading,
-    ) -> anyhow::Result<bool> {
+    ) -> anyhow::Result<Contents> {
         let evidence = &self.evidence;
-        let anchored = (evidence.anchor.as_ref()).map_or(0, |it| it.version.revision);
-        if reading.revision < evidence.end.revision.max(anchored) {
-            return Ok(true);
-        }
         let anchor = evidence.anchor.iter().map(|it| &it.version);
-        let versions = anchor.chain(&evidence.latest);
-        let findings = try_join_all(versions.map(|it| check_version(server, it))).await?;
-        if findings.contains(&Finding::Differs) {
-            return Ok(true);
+        let versions = Vec::from_iter(anchor.chain(&evidence.latest).chain(&evidence.passed_on));
+        let reached = (versions.iter().map(|it| it.revision)).fold(evidence.end.revision, i64::max);
+        if reading.breaks(self.memory.mark) || reading.revision < reached {
+            return Ok(Contents::Differs);
+        }
+        let findings = try_join_all(versions.iter().map(|it| check_version(server, it))).await?;
+        if findings.contains(&Contents::Differs) {
+            return Ok(Contents::Differs);
         }
         // Members that start from a disk with that note hold an election, so this is a restart of the cache alone.
         if (evidence.anchor.as_ref()).is_some_and(|it| it.term == reading.term)
-            && findings[0] == Finding::Same
+            && findings[0] == Contents::Same
         {
-            return Ok(false);
+            return Ok(Contents::Same);
         }
         let can_replay = |it: &&Checkpoint| {
             self.prefix == upstream.settings.prefix
@@ -108,27 +118,35 @@ impl Witness {
         };
         for start in evidence.checkpoints.iter().filter(can_replay) {
             match check_events(upstream, server, *start, evidence.end).await? {
-                Finding::Unknown => {}
-                finding => return Ok(finding == Finding::Differs),
+                Contents::Unknown => {}
+                finding => return Ok(finding),
             }
         }
-        Ok(false)
+        // Any etcd may lack a key that was deleted.
+        let mut puts = versions
+            .iter()
+            .zip(findings)
+            .filter(|it| it.0.digest.is_some());
+        Ok(match puts.any(|it| it.1 == Contents::Same) {
+            true => Contents::Same,
+            false => Contents::Unknown,
+        })
     }
 }
 
-async fn check_version(server: &Server, known: &Version) -> anyhow::Result<Finding> {
+async fn check_version(server: &Server, known: &Version) -> anyhow::Result<Contents> {
     let key = known.key.as_bytes();
     let found = match read(server, key, known.revision).await? {
         Found::Version(found) => found,
         // After a compaction, the key still tells unless it has been written or deleted since.
         Found::Unreadable => match read(server, key, 0).await? {
             Found::Version(Some(newest)) if newest.mod_revision <= known.revision => Some(newest),
-            _ => return Ok(Finding::Unknown),
+            _ => return Ok(Contents::Unknown),
         },
     };
     Ok(match found.as_ref().map(digest_of) == known.digest {
-        true => Finding::Same,
-        false => Finding::Differs,
+        true => Contents::Same,
+        false => Contents::Differs,
     })
 }
 
@@ -137,7 +155,7 @@ async fn check_events(
     server: &Server,
     start: Checkpoint,
     end: Checkpoint,
-) -> anyhow::Result<Finding> {
+) -> anyhow::Result<Contents> {
     let options = WatchOptions {
         keys: upstream.members.keys.clone(),
         followed: upstream.members.followed(),
@@ -150,14 +168,14 @@ async fn check_events(
         anyhow::Ok(matches!(found, Found::Unreadable))
     };
     if is_compacted().await? {
-        return Ok(Finding::Unknown);
+        return Ok(Contents::Unknown);
     }
     let opening = Watch::open(server.channel().clone(), options, Revision(start.revision));
     let mut watch = timeout(ETCD_PAST_SILENCE, opening).await??;
     let mut sum = start.sum;
     loop {
         match timeout(ETCD_PAST_SILENCE, watch.next_or_progress()).await?? {
-            Update::Compacted(_) => return Ok(Finding::Unknown),
+            Update::Compacted(_) => return Ok(Contents::Unknown),
             Update::Fragment => {}
             Update::Events { events, through } => {
                 let versions = events.iter().map(|it| &it.version);
@@ -170,12 +188,12 @@ async fn check_events(
         }
     }
     if sum == end.sum {
-        return Ok(Finding::Same);
+        return Ok(Contents::Same);
     }
     // A compaction meanwhile may have taken the deletions of its own revision out of the replay.
     Ok(match is_compacted().await? {
-        true => Finding::Unknown,
-        false => Finding::Differs,
+        true => Contents::Unknown,
+        false => Contents::Differs,
     })
 }
 

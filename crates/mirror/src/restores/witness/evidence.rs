@@ -4,6 +4,7 @@
 //! the record has a running sum of the digests of all events.
 
 use serde::{Deserialize, Serialize};
+use tidemark_proto::etcdserverpb::RangeResponse;
 use tidemark_proto::mvccpb::KeyValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -12,12 +13,18 @@ use crate::restores::note::StoredNote;
 
 /// The note is renewed this often, which bounds the events that etcd has to replay.
 pub const RENEWAL_REVISIONS: i64 = 10_000;
-const MAX_LATEST_PUTS: usize = 3;
+const MAX_PUTS: usize = 12;
+/// So many of them are the very last. After a compaction a put tells only if its key has not been written
+/// again, and the last keys are usually the busiest. So the others reach further back.
+const LAST_PUTS: usize = 3;
+pub const MAX_PASSED_ON: usize = 4;
 /// They prove less, since another history may never have had the key.
 const MAX_LATEST_DELETIONS: usize = 2;
 const MAX_CHECKPOINTS: usize = 16;
-/// With the limits above, it keeps a witness within its slot of the file.
 const MAX_KEY_BYTES: usize = 512;
+/// These keep a witness within its slot of the file.
+const MAX_LATEST_BYTES: usize = 3600;
+const MAX_PASSED_ON_BYTES: usize = 1200;
 
 /// What one revision wrote to one key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +45,52 @@ impl Version {
             revision: version.mod_revision,
             digest: (version.version > 0).then(|| digest_of(version)),
         })
+    }
+
+    /// What a read of `key` has found.
+    pub fn in_answer(key: &[u8], found: &RangeResponse) -> Option<Self> {
+        let absent = KeyValue {
+            key: key.to_vec().into(),
+            mod_revision: found.header?.revision,
+            ..KeyValue::default()
+        };
+        Self::of(found.kvs.first().unwrap_or(&absent))
+    }
+
+    /// At least its length as JSON.
+    fn bytes(&self) -> usize {
+        self.key.len() + self.key.matches(['"', '\\']).count() + 80
+    }
+}
+
+/// Puts the newest first, and keeps one version of each key. A put stays beside a deletion, which proves less.
+fn keep_newest(versions: &mut Vec<Version>) {
+    versions.sort_by_key(|it| std::cmp::Reverse(it.revision));
+    for at in (1..versions.len()).rev() {
+        let (newer, own) = (&versions[..at], &versions[at]);
+        if (newer.iter()).any(|it| it.key == own.key && it.digest.is_some() == own.digest.is_some())
+        {
+            versions.remove(at);
+        }
+    }
+}
+
+fn keep_within(versions: &mut Vec<Version>, limit: usize) {
+    let mut bytes = 0;
+    versions.retain(|it| {
+        bytes += it.bytes();
+        bytes <= limit
+    });
+}
+
+/// Drops puts so that the gaps between the rest grow with their age. The oldest stays.
+fn thin_out(puts: &mut Vec<Version>) {
+    while puts.len() > MAX_PUTS {
+        let age = |at: usize| (puts[0].revision - puts[at].revision + 1) as f64;
+        let gap = |at: &usize| age(at + 1) / age(at - 1);
+        let closest =
+            (LAST_PUTS..puts.len() - 1).min_by(|one, other| gap(one).total_cmp(&gap(other)));
+        puts.remove(closest.expect("there are more than the last"));
     }
 }
 
@@ -91,7 +144,7 @@ impl Events {
             let places = (0..events.len()).rev().filter(is_such).take(count);
             (places.filter(is_readable)).filter_map(|at| Version::of(&events[at].version))
         };
-        let latest = last(true, MAX_LATEST_PUTS).chain(last(false, MAX_LATEST_DELETIONS));
+        let latest = last(true, 2 * LAST_PUTS).chain(last(false, MAX_LATEST_DELETIONS));
         Self {
             sum: digests.fold(0, u64::wrapping_add),
             latest: latest.collect(),
@@ -102,8 +155,11 @@ impl Events {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Evidence {
     pub anchor: Option<Anchor>,
-    /// The last puts and deletions, newest first. One read checks each, however far etcd has gone since.
+    /// Recent puts and deletions, newest first. One read checks each, however far etcd has gone since.
     pub latest: Vec<Version>,
+    /// The same for the last keys outside the prefix that clients have written through this cache.
+    #[serde(default)]
+    pub passed_on: Vec<Version>,
     /// Where a replay can begin, oldest first. The later ones outlast a compaction of the first.
     pub checkpoints: Vec<Checkpoint>,
     /// How far the feed has come.
@@ -138,13 +194,24 @@ impl Evidence {
     /// Keeps the latest of these and of its own.
     pub fn add_versions(&mut self, versions: impl IntoIterator<Item = Version>) {
         self.latest.extend(versions);
+        keep_newest(&mut self.latest);
+        let (mut puts, deletions): (Vec<_>, Vec<_>) =
+            self.latest.drain(..).partition(|it| it.digest.is_some());
+        thin_out(&mut puts);
+        self.latest.extend(
+            puts.into_iter()
+                .chain(deletions.into_iter().take(MAX_LATEST_DELETIONS)),
+        );
         (self.latest).sort_by_key(|it| std::cmp::Reverse(it.revision));
-        self.latest.dedup();
-        let (mut puts, mut deletions) = (0..MAX_LATEST_PUTS, 0..MAX_LATEST_DELETIONS);
-        self.latest.retain(|it| match it.digest {
-            Some(_) => puts.next().is_some(),
-            None => deletions.next().is_some(),
-        });
+        keep_within(&mut self.latest, MAX_LATEST_BYTES);
+    }
+
+    /// Likewise.
+    pub fn add_passed_on(&mut self, versions: impl IntoIterator<Item = Version>) {
+        self.passed_on.extend(versions);
+        keep_newest(&mut self.passed_on);
+        self.passed_on.truncate(MAX_PASSED_ON);
+        keep_within(&mut self.passed_on, MAX_PASSED_ON_BYTES);
     }
 
     /// Takes the note that etcd holds now.
@@ -234,11 +301,32 @@ mod tests {
         let events = [("put", 2, 1), ("brief", 3, 1), ("brief", 3, 0)].map(event);
         evidence.add_events(1, Events::of(&events), 3);
         for revision in 4..10 {
-            let events = Events::of(&[event(("gone", revision, 0))]);
+            let key = ["went", "gone"][revision as usize % 2];
+            let events = Events::of(&[event((key, revision, 0))]);
             evidence.add_events(revision - 1, events, revision);
         }
         let kept = evidence.latest.iter().map(|it| (&*it.key, it.revision));
-        assert_eq!(Vec::from_iter(kept), [("gone", 9), ("gone", 8), ("put", 2)]);
+        assert_eq!(Vec::from_iter(kept), [("gone", 9), ("went", 8), ("put", 2)]);
+    }
+
+    #[test]
+    fn busy_keys_push_no_quiet_one_out_and_older_puts_are_kept_ever_more_thinly() {
+        let mut evidence = Evidence::default();
+        let mut put = |key: String, revision| {
+            let digest = Some(0);
+            evidence.add_versions([Version {
+                key,
+                revision,
+                digest,
+            }]);
+        };
+        (1..=10_000).for_each(|revision| put(format!("once-{revision}"), revision));
+        (10_001..=10_100).for_each(|revision| put(format!("busy-{}", revision % 3), revision));
+        let ages = Vec::from_iter(evidence.latest.iter().map(|it| 10_100 - it.revision));
+        assert_eq!((ages.len(), &ages[..3]), (MAX_PUTS, &[0, 1, 2][..]));
+        for span in [100..200, 200..2000, 2000..10_100] {
+            assert!(ages.iter().any(|it| span.contains(it)), "{ages:?}");
+        }
     }
 
     #[test]

@@ -3,12 +3,14 @@
 //! The file has three slots, which are overwritten in place so that a disk which fills up changes nothing.
 //! The first takes every write. The others take turns at being synced, so a power cut leaves one of them whole.
 //! A slot is one line: `tidemark-witness`, the format's version, a checksum of the rest, a serial number, and JSON.
+//! Fields are only ever added to the JSON, with a default, so every release since 0.8.0 reads every other's.
 
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Witness;
@@ -43,7 +45,11 @@ fn own_user() -> u32 {
 }
 
 /// It is locked for as long as it is open.
-pub struct WitnessFile(File);
+pub struct WitnessFile {
+    own: File,
+    /// Those of earlier runs that overlapped, until this one has taken over what they hold.
+    others: Mutex<Vec<File>>,
+}
 
 /// A witness as it is written, and the serial number that orders it.
 #[derive(Clone, Debug, PartialEq)]
@@ -63,22 +69,23 @@ impl WitnessFile {
         }
         // Two processes have one address while a restart overlaps, or in two network namespaces.
         let mut name = format!("witness-{}", location.address.replace('/', "_"));
-        let (mut own, mut found) = (None, Vec::new());
-        while own.is_none() || directory.join(&name).exists() {
+        let (mut files, mut found) = (Vec::new(), Vec::new());
+        while files.is_empty() || directory.join(&name).exists() {
             let mut options = File::options();
             options.read(true).write(true).create(true).mode(0o600);
             let file = options.open(directory.join(&name))?;
             match file.try_lock() {
                 Ok(()) => {
                     found.extend(read_newest(&file, &name)?);
-                    own.get_or_insert(file);
+                    files.push(file);
                 }
                 Err(TryLockError::WouldBlock) => {}
                 Err(TryLockError::Error(failure)) => return Err(failure),
             }
             name.push('+');
         }
-        Ok((Self(own.expect("the loop has found one")), found))
+        let (own, others) = (files.remove(0), Mutex::new(files));
+        Ok((Self { own, others }, found))
     }
 
     /// Returns once the witness would outlast this process.
@@ -89,7 +96,10 @@ impl WitnessFile {
     /// Returns once the witness would outlast a power cut. `turn` counts the calls that have succeeded.
     pub fn write_durably(&self, latest: &Numbered, turn: usize) -> io::Result<()> {
         self.write_slot(1 + turn % (SLOTS - 1), latest)?;
-        self.0.sync_data()
+        self.own.sync_data()?;
+        // They would grow older than any acceptance can show itself to be later than.
+        let others = std::mem::take(&mut *self.others.lock());
+        others.iter().try_for_each(|it| it.set_len(0))
     }
 
     fn write_slot(&self, slot: usize, Numbered { serial, witness }: &Numbered) -> io::Result<()> {
@@ -98,7 +108,7 @@ impl WitnessFile {
         if line.len() > SLOT_BYTES {
             return Err(io::Error::other("the witness is too long for its slot"));
         }
-        (self.0).write_all_at(line.as_bytes(), (slot * SLOT_BYTES) as u64)
+        (self.own).write_all_at(line.as_bytes(), (slot * SLOT_BYTES) as u64)
     }
 }
 
@@ -131,7 +141,7 @@ fn decode(slot: &[u8]) -> Option<Numbered> {
 mod tests {
     use super::super::Evidence;
     use super::*;
-    use crate::restores::judge::Memory;
+    use crate::restores::memory::Memory;
 
     fn location() -> (tempfile::TempDir, Location) {
         let temporary = tempfile::tempdir().unwrap();
@@ -143,6 +153,7 @@ mod tests {
         let witness = Witness {
             root: Some(7),
             prefix: "/registry/".into(),
+            addresses: None,
             memory: Memory::default(),
             evidence: Evidence::starting_at(serial as i64),
         };
@@ -162,7 +173,7 @@ mod tests {
             let (file, newest) = WitnessFile::open(&location).unwrap();
             assert_eq!(newest, [numbered(serial)]);
             let at_root = slot * SLOT_BYTES + HEADER.len() + 17 + r#"1 {"root":"#.len();
-            file.0.write_all_at(b"8", at_root as u64).unwrap();
+            file.own.write_all_at(b"8", at_root as u64).unwrap();
         }
         assert_eq!(WitnessFile::open(&location).unwrap().1, []);
     }
@@ -182,5 +193,9 @@ mod tests {
             WitnessFile::open(&location).unwrap().1,
             [1, 2].map(numbered)
         );
+        let (third, _) = WitnessFile::open(&location).unwrap();
+        third.write_durably(&numbered(3), 0).unwrap();
+        drop(third);
+        assert_eq!(WitnessFile::open(&location).unwrap().1, [numbered(3)]);
     }
 }
