@@ -123,6 +123,11 @@ impl Remote {
         tidemark_mirror::restores::accept_restore(&self.channel, std::time::SystemTime::now()).await
     }
 
+    /// Gives every key a new revision if a restore needs that, and returns how many there were.
+    pub async fn rewrite_reused_keys(&self) -> anyhow::Result<Option<usize>> {
+        tidemark_mirror::restores::rewrite_reused_keys(&self.channel).await
+    }
+
     pub fn kv(&self) -> KvClient<Channel> {
         KvClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX)
     }
