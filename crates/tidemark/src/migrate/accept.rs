@@ -28,6 +28,14 @@ pub struct AcceptRestore {
 
 pub async fn accept_restore(options: AcceptRestore) -> anyhow::Result<()> {
     let (etcd, prefix) = (options.etcd.connect().await?, &options.etcd_prefix);
+    if options.resource.is_none()
+        && let Some(count) = etcd.rewrite_reused_keys().await?
+    {
+        writeln!(
+            stdout(),
+            "gave {count} keys new revisions, since a lost history may have had theirs"
+        )?;
+    }
     let accepting = async {
         match &options.resource {
             Some(resource) => accept_one(&etcd, prefix, resource).await,

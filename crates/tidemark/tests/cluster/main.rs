@@ -51,4 +51,5 @@ mod up;
 mod upstream_bounds;
 mod upstream_watch;
 mod withdrawn_trust;
+mod witness;
 mod wrong_prefix;
