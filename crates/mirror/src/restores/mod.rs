@@ -10,6 +10,8 @@ mod processes;
 mod reading;
 mod rewrite;
 #[cfg(test)]
+mod sequences;
+#[cfg(test)]
 mod tests;
 mod witness;
 
