@@ -5,6 +5,7 @@ answer "too old" to every request that names a revision, until etcd is restored 
 Nothing rests on what a connection did before, or on a clock. Built in c0da77af.
 It supersedes [continuity](continuity.md)'s verdict on the Raft index, and the guards that the bugs about reused revisions describe.
 Since 0.8.0 a cache also keeps [a witness](witness.md) on disk, so what this entry says of a running cache holds for a restarted one too.
+[A later entry](acceptances.md) replaces what this one says about the count of acceptances, and about a proper restore during an alarm.
 
 ## The problem
 

@@ -3,6 +3,7 @@
 A cache in front of etcd keeps about a kilobyte of evidence in a file, so it notices a rollback of etcd after its own restart as it does while it runs. That closed
 [three](bugs/lost_bound_passes_compare.md) [open](bugs/prompt_cache_resumes_across_rollback.md) [bugs](bugs/rollback_to_before_upgrade_is_missed.md) that the journal had called impossible.
 It adds to [the note and the floor](restores-of-etcd.md), and replaces neither. The decision stands.
+This entry describes 0.8.0. [A later one](acceptances.md) changed what settles a witness and which etcd it speaks of, and it now keeps [more puts](bugs/rollback_in_witness_blind_spot.md) and [writes outside the prefix](bugs/lost_write_outside_prefix_passes_compare.md).
 
 ## The problem
 

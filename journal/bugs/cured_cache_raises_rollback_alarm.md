@@ -1,6 +1,6 @@
 # Restarting a wrong cache makes a cache behind it report a rollback
 
-Status: open.
+Status: fixed.
 
 **Found by** a model tester of [the copies between caches](../read-once.md).
 
@@ -10,6 +10,8 @@ Status: open.
 
 It takes a cache that is already wrong, and its clients do have to list again. The refusal is only wider and longer than it need be.
 
-**Not tried.** Reporting [a wrong copy](restart_forgets_wrong_peer_copy.md) in its place. That would hide a real rollback from which a restarted upstream has no witness.
+**Fix.** It reports [a wrong copy](restart_forgets_wrong_peer_copy.md) if etcd is still in the same [epoch](../acceptances.md#later-without-a-clock) and the same Raft term. A real rollback changes one of those.
 
-**Test.** `bugs/scripts/cured_cache_raises_rollback_alarm.py`.
+**Cost.** All caches copy etcd again, as after any wrong copy. If etcd held an election meanwhile, the alarm still comes.
+
+**Test.** `a_cache_behind_another_blames_etcd_for_a_difference_only_if_that_has_had_the_chance_to_go_back`, and `bugs/scripts/cured_cache_raises_rollback_alarm.py`.
