@@ -42,6 +42,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [accepting-a-storm](accepting-a-storm.md) | Accepting a whole fleet's connections at once |
 | [spare-dials](spare-dials.md) | No handshake for a dial that nobody waits for, and the balancer's file that allows it (partly superseded by dials-under-overload) |
 | [silent-caches](silent-caches.md) | The balancer closes the connections of a dead or frozen cache, and of no busy one |
+| [balancer-internal-sockets](balancer-internal-sockets.md) | The balancer talks to itself over TCP on loopback, so that a refused reload closes nothing |
 | [pacing-dials](pacing-dials.md) | A cache tells its balancers how many dials to pass on, and takes slow replies for an overload |
 | [slow-link-in-relist](slow-link-in-relist.md) | One slow link sets a relist's tail and loses watches. The pacer's part is fixed, and three other changes failed |
 | [dials-under-overload](dials-under-overload.md) | A node's handshakes are made together, and other dials are closed by how far the cache is behind |
@@ -75,6 +76,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [trust](trust.md) | Trusting members and contents, and not addresses and connections (partly superseded by timelines) |
 | [restores-of-etcd](restores-of-etcd.md) | Noticing a restore of etcd by its Raft index, and refusing reused revisions |
 | [witness](witness.md) | A small file by which a restarted cache still notices a rollback of etcd |
+| [acceptances](acceptances.md) | Only a later acceptance or a documented restore ends the evidence of a rollback, and no clock says which is later |
 | [timelines](timelines.md) | A random id for each term of the store, by which a cache tells a restart from a rollback |
 | [upstream-calls](upstream-calls.md) | One way to call upstream, and the three outcomes of a failed write |
 | [stray-members](stray-members.md) | Which history a cache believes, and following members that move |

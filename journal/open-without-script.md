@@ -5,13 +5,33 @@ The [known issues](../README.md#known-issues) have a line for each. When one get
 
 ## Lost data
 
-### One writer fills the table of leases
+### A grown cluster restarts from two old disks
 
-- **It takes:** In front of etcd, a write that outlasts a lease's TTL, and one writer with 100,000 leases.
-- **What happens:** All writers share a cache's table of the leases that it has seen renewed. Once that is full, the others' leases end during the write, with their keys.
-  One attempt did not show it, since the table forgets a lease after 60 s.
-- **Recorded** in [long_write_ends_lease_from_etcd](bugs/long_write_ends_lease_from_etcd.md).
-- **Left to try:** Give each writer a share of the table.
+- **It takes:** A cluster has two voters, for example while one of three is suspended, and both disks are copied. It grows to five. Both members start from the copies while no other reaches them.
+- **What happens:** By a model's reasoning, they serve without the later writes. It has not been run. Delete earlier copies of the disks when a cluster grows, as the manual says.
+- **Recorded** in [disks_from_suspension_lose_writes](bugs/disks_from_suspension_lose_writes.md), [recovery](recovery.md#growing-past-what-old-disks-know).
+- **Left to try:** Nothing, short of forbidding such growth. The two see exactly what they would have seen after a power cut at the time of the copies, when they had to serve.
+
+### A lone store's clock goes back
+
+- **It takes:** A lone store starts from an older copy of its directory, and its clock was set back, to a time above that copy's revision.
+- **What happens:** It can issue lost revisions again, so a compare with one can replace a confirmed write.
+- **Recorded** in [lone_store_repeats_first_revision](bugs/lone_store_repeats_first_revision.md).
+- **Left to try:** Nothing. Such a start has the same disk, settings and time as an earlier one that was right.
+
+### A lost version passes after a remedy or an import
+
+- **It takes:** An etcd that has reused revisions, and then the documented restore or `tidemark import`.
+- **What happens:** By reading, a compare of `create_revision` or `version` can still match a lost key, since the rewrite changes only `mod_revision` for certain. An import refuses only a rollback that a cache has noted, and ends the doubts that follow a restart of all of etcd.
+- **Recorded** in [second_restore_lets_lost_version_pass](bugs/second_restore_lets_lost_version_pass.md), [import_lets_lost_version_pass](bugs/import_lets_lost_version_pass.md).
+- **Left to try:** Give imported keys new revisions, though the manual promises that they keep theirs.
+
+### Older objects lack Kubernetes' defaults
+
+- **It takes:** On a standalone cache, an object that was put over etcd v3, or stored by 0.8.0 or earlier, without a selectable field that Kubernetes fills in.
+- **What happens:** It is selected as it was written, so a deletion by a negated selector takes it, where kube-apiserver keeps it. Declaring the field's `defaults` avoids that.
+- **Recorded** in [negated_selector_deletes_new_objects](bugs/negated_selector_deletes_new_objects.md).
+- **Left to try:** Built-in defaults, once no older cache can be running.
 
 ### A proxy makes a client write twice
 
@@ -26,8 +46,36 @@ The [known issues](../README.md#known-issues) have a line for each. When one get
 
 - **It takes:** One cache in front of kube-apiserver that holds a wrong form of an object, or a wrong past.
 - **What happens:** It hands that to every cache that starts beside it, so a rolling restart never cures it. Nothing compares the forms afterwards. `--peers never` avoids it.
-- **Recorded** in [kinds-from-peers](kinds-from-peers.md).
+- **Recorded** in [kinds-from-peers](kinds-from-peers.md), [taker_serves_wrong_peer_value](bugs/taker_serves_wrong_peer_value.md).
 - **Left to try:** Check the forms later, as the stored bytes are.
+
+### A cache without a witness resumes at another etcd
+
+- **It takes:** An etcd that was emptied or founded anew, and a cache with no witness, such as one behind another.
+- **What happens:** By reading, a witness of another etcd stops only its own cache, so this one still resumes watches from the old history.
+- **Recorded** in [acceptances](acceptances.md#a-witness-of-another-etcd).
+- **Left to try:** Writing the verdict was rejected, since a mistyped `--upstream` would stop another cluster.
+
+### A new record hides stored objects
+
+- **It takes:** A prefix with no record of collections, and a cache with `--collections` or in front of kube-apiserver.
+- **What happens:** The cache writes a record, and does not check that each kind's objects lie where it says. If 0.8.0 or an earlier release had retired that prefix, and it was then deleted, it is served again. Clients take the objects for deleted, and a garbage collector then deletes their dependents.
+- **Recorded** in [new_prefix_lets_collector_delete](bugs/new_prefix_lets_collector_delete.md), [deleted_prefix_is_served_again](bugs/deleted_prefix_is_served_again.md).
+- **Left to try:** Nothing is recorded.
+
+### A cache of 0.7.0 does not hear of a wrong copy
+
+- **It takes:** A cache with a wrong copy, and a running cache of 0.7.0 that does not follow it, or whose inner cache restarts just then.
+- **What happens:** By reading, the old cache hears no alarm, and resumes a client that moves to it.
+- **Recorded** in [old_chained_cache_resumes_wrong_copy](bugs/old_chained_cache_resumes_wrong_copy.md).
+- **Left to try:** Nothing. Upgrade that cache.
+
+### An abandoned Lock call takes effect late
+
+- **It takes:** In front of etcd, a Lock call whose caller gives up, or whose cache dies or loses etcd. The caller then takes the lock by its own transaction, and releases it.
+- **What happens:** The first call's join can arrive last, so the released lock is held again.
+- **Recorded** in [retry_at_etcd_revives_released_lock](bugs/retry_at_etcd_revives_released_lock.md).
+- **Left to try:** Nothing is known. No cache takes part in that retry.
 
 ### Two builds select differently
 
@@ -66,26 +114,19 @@ The [known issues](../README.md#known-issues) have a line for each. When one get
 
 ## Security
 
-### A former client of etcd can copy a cache
+### A tenant's flag passes for another prefix
 
-- **It takes:** A client that has written an offer to etcd, as a starting cache does, and then loses its access to etcd.
-- **What happens:** An offer counts for 65 s. So by that rule, the client can take stored values from a cache for that long, secrets too.
-- **Recorded** in [offer_outlives_etcd_access](bugs/offer_outlives_etcd_access.md), [read-once](read-once.md).
-- **Left to try:** Nothing is recorded.
+- **It takes:** A tenant whose retired prefix was deleted, and a cache with its `--tenant` and another further prefix, whose record 0.7.0 wrote.
+- **What happens:** The cache serves that prefix to the tenant's clients.
+- **Recorded** in [empty_tenant_serves_others_objects](bugs/empty_tenant_serves_others_objects.md).
+- **Left to try:** Nothing. The store is exactly as after a lawful move.
 
-### Anybody may name a client's address
+### A copying cache passes pages to a former client
 
-- **It takes:** The default of `--proxy-protocol-from`.
-- **What happens:** The named address goes into the audit log before the true one. It also decides which dials count as one node's, and so, by inference, which an overloaded cache closes.
-- **Recorded** in [flags](../docs/flags.md), [clients](../docs/clients.md).
-- **Left to try:** Trust only a named balancer by default.
-
-### Stalled handshakes hold up other nodes
-
-- **It takes:** Stalled TLS hellos from many addresses. They need no certificate.
-- **What happens:** They look like a slow link, so the cache takes fewer dials at once, and all other nodes wait. Strangers can also take three quarters of a server's connections, or make a cache give clients away.
-- **Recorded** in [one_address_fills_dial_window](bugs/one_address_fills_dial_window.md), [strangers_make_cache_shed](bugs/strangers_make_cache_shed.md).
-- **Left to try:** Nothing is known but a firewall.
+- **It takes:** A client that writes an offer to etcd, loses its access, and within 10 s calls a cache that is itself copying etcd.
+- **What happens:** It gets the pages as they come, secrets too, until that copy ends.
+- **Recorded** in [former_client_takes_later_secrets](bugs/former_client_takes_later_secrets.md).
+- **Left to try:** A write for each call, and winding each page back, were rejected for their cost.
 
 ### A balancer ends TLS only at times
 
@@ -141,13 +182,6 @@ The [known issues](../README.md#known-issues) have a line for each. When one get
 - **Recorded** in [hopeless_watch_starves_probes](bugs/hopeless_watch_starves_probes.md), [last-check-of-0.8.0](last-check-of-0.8.0.md#the-bugs-scripts).
 - **Left to try:** Nothing is known.
 
-### A hung cache keeps its clients
-
-- **It takes:** A cache whose serving threads hang, or that freezes between a new check's dial and its first answer.
-- **What happens:** The balancer never cuts it, since other threads answer `/livez`. Its clients wait for their own pings, about 45 s. A cache of 0.7.0 with TLS is never cut either.
-- **Recorded** in [balancer_cuts_overloaded_cache](bugs/balancer_cuts_overloaded_cache.md), [silent-caches](silent-caches.md).
-- **Left to try:** Nothing is recorded.
-
 ### Dials fail in a storm
 
 - **It takes:** A storm of dials, and a program that shares a node's address, or a balancer that does not number dials.
@@ -156,12 +190,26 @@ The [known issues](../README.md#known-issues) have a line for each. When one get
 - **Recorded** in [dials-under-overload](dials-under-overload.md).
 - **Left to try:** Close spare dials in the balancer.
 
-### A cut-over's file has no usable server
+### Some frozen caches keep their clients
 
-- **It takes:** `tidemark balancer reload` with a file in which a route has no usable server.
-- **What happens:** The command stops after 10 s, and closes nothing. But HAProxy has reloaded by then, so new connections fail until the operator acts.
-- **Recorded** in [cut_over_without_anonymous_cuts_fleet](bugs/cut_over_without_anonymous_cuts_fleet.md).
+- **It takes:** A frozen cache of 0.7.0 with TLS, a full one of 0.8.0, or one that freezes while all three probes await a first answer. Or a cache with one serving thread still alive, or HAProxy 2.8.0, which the manual excludes.
+- **What happens:** The balancer does not cut it, so its clients wait for their own pings, about 45 s.
+- **Recorded** in [balancer_keeps_cache_with_hung_threads](bugs/balancer_keeps_cache_with_hung_threads.md), [balancer_keeps_frozen_full_cache](bugs/balancer_keeps_frozen_full_cache.md).
 - **Left to try:** Nothing is recorded.
+
+### Large revocations are not paced
+
+- **It takes:** One lease with very many keys, or clients that revoke many leases at once.
+- **What happens:** The keys are deleted without a pause, and other writes wait.
+- **Recorded** in [leases_of_events_stop_the_store](bugs/leases_of_events_stop_the_store.md).
+- **Left to try:** Pace the revocations. One lease must end in one revision.
+
+### A second acceptance is needed
+
+- **It takes:** All of etcd restarts between `accept-restore` and the return of a cache that was away.
+- **What happens:** That cache raises the alarm again, until a second acceptance.
+- **Recorded** in [acceptances](acceptances.md#later-without-a-clock).
+- **Left to try:** Nothing. Without a clock, the case cannot be decided.
 
 ### Every known member is replaced
 
@@ -238,6 +286,20 @@ The [known issues](../README.md#known-issues) have a line for each. When one get
 
 ## Other faults
 
+### A suspended member cannot move
+
+- **It takes:** A suspended member starts at a new address, or gives another URL as its own than the others have for it.
+- **What happens:** By a model's reading, it is taken for removed, since etcd's request for an addition carries no name. Nothing is lost. To move it, use `member replace`.
+- **Recorded** only here.
+- **Left to try:** A name in the request would let an empty member move. One with data would still need the URL, or [a retired machine could take its replacement's place](bugs/retired_machine_keeps_the_place.md).
+
+### The collector skips objects without a uid
+
+- **It takes:** Dependents that were put over etcd v3 with no uid.
+- **What happens:** The garbage collector takes them all for one object. For a model tester it deleted one of three, and nothing wrongly. Write them over HTTP or with `tidemark put`, or put a uid into the value.
+- **Recorded** only here.
+- **Left to try:** Nothing is known. A derived uid would make old and new caches give different objects at one revision, move objects between shards with no event, and change in an export and import. A refusal would break programs that follow the manual.
+
 ### Lock calls share a lease
 
 - **It takes:** In front of etcd, Lock calls that share a lease and a name.
@@ -251,13 +313,6 @@ The [known issues](../README.md#known-issues) have a line for each. When one get
 - **What happens:** It can pass on a false 401, or an anonymous caller's 403. A caller with no right to `/readyz` may get 429 for a real refusal.
 - **Recorded** in [starting_apiserver_forbids_reads](bugs/starting_apiserver_forbids_reads.md).
 - **Left to try:** Nothing is known.
-
-### A refused flag has the wrong exit code
-
-- **It takes:** `--kubeconfig` with `--edge`, `--etcd-listen`, `--limits` or `--denied`.
-- **What happens:** The cache refuses the flag, but exits with 1, where the manual says 2.
-- **Recorded** only here.
-- **Left to try:** Report it as the other bad flags are.
 
 ## Seen, and not traced
 

@@ -4,11 +4,28 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Lost data
 
+- [A negated field selector deleted new objects](negated_selector_deletes_new_objects.md)
+- [Deleting a job with no policy took its pods](job_deletion_takes_its_pods.md)
+- [A kind's new version made the garbage collector delete dependents](new_version_lets_collector_delete.md)
+- [A new `prefix` for a kind that has objects makes the garbage collector delete all their dependents](new_prefix_lets_collector_delete.md)
+- [Two old disks from a suspension lost a write of five members](disks_from_suspension_lose_writes.md)
+- [An old acceptance ends the alarm about a later rollback](old_acceptance_hides_second_rollback.md)
+- [After the manual's remedy for a restore without the bump, a lost version passes as a precondition](second_restore_lets_lost_version_pass.md)
+- [After the import of a rolled-back etcd, an update from a lost version replaces a confirmed write](import_lets_lost_version_pass.md)
+- [A running cache misses a rollback by --force-new-cluster that a restarted one notices](running_cache_misses_forced_cluster.md)
+- [A cache drops its witness if etcd was founded anew with another token](refounded_etcd_drops_witness.md)
+- [A witness in the default directory misses an emptied etcd](default_witness_misses_emptied_etcd.md)
+- [A rollback in one of the witness's blind spots lets a lost revision pass a compare](rollback_in_witness_blind_spot.md) (**open**)
+- [A lone store with a fixed `--first-revision` issued lost revisions again](lone_store_repeats_first_revision.md)
+- [One writer with 100,000 leases left the others' to end in a long write](one_writer_fills_kept_leases.md)
+- [When the store's disks are slow, a client with tens of thousands of leases loses them although it renews on time](slow_disk_ends_many_leases.md)
+- [In front of kube-apiserver, an old acceptance lets an update from a lost version through](old_acceptance_hides_rollback_from_kubernetes.md)
+- [A cache that was frozen across a compaction misses a rollback](woken_cache_forgets_its_witness.md)
 - [Behind a second cache, a long write in etcd still ended a writer's lease](long_write_ends_chained_lease.md)
 - [A writer's lease ends if it begins to renew it during a long write in etcd](long_write_ends_moved_lease.md) (**open**)
 - [A long write in etcd ended a writer's lease unless a cache had granted it](long_write_ends_lease_from_etcd.md)
 - [A member with hardly any processor time lets renewed leases end](starved_member_ends_leases.md) (**open**)
-- [After a rollback of etcd, a compare with a lost version outside the prefix replaces a confirmed write](lost_write_outside_prefix_passes_compare.md) (**open**)
+- [After a rollback of etcd, a compare with a lost version outside the prefix replaces a confirmed write](lost_write_outside_prefix_passes_compare.md)
 - [A renewal that waited for etcd's list ended its client's other leases](other_lease_ends_granters_lease.md)
 - [A grown store's first flags revive it as a lone store](first_flags_revive_grown_store.md)
 - [Behind an HTTP/2 proxy, a cache passed writes on to a stray](write_behind_proxy_reaches_stray.md)
@@ -134,7 +151,24 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Wrong answer
 
-- [A cache of 0.7.0 that follows a wrong copy lets its clients keep it](old_chained_cache_resumes_wrong_copy.md) (**open**)
+- [After the overrule of a suspended member, two histories confirmed writes](suspended_founder_splits_the_store.md)
+- [Members ignored the overrule of a suspended member that had restarted](suspended_member_overrule_is_ignored.md)
+- [One reader could make another miss a deletion](peer_question_hides_missed_changes.md)
+- [After a restore is undone, an old acceptance lets a watch resume across histories](old_acceptance_covers_undone_restore.md)
+- [After a rollback whose witnesses are all gone, a new cache resumes a watch from the lost history](new_cache_resumes_across_rollback.md) (**open**)
+- [With only the Kubernetes API, a client resumes across a restore of etcd without the bump](api_only_cache_resumes_across_restore.md) (**open**)
+- [A cache serves a peer's wrong value until it has checked its copy](taker_serves_wrong_peer_value.md) (**open**)
+- [An etcd override at a kube-apiserver that no cache followed went unnoticed](override_at_unfollowed_apiserver_is_missed.md)
+- [A client resumes across an etcd override that no cache has seen](resume_across_unseen_override.md) (**open**)
+- [After a Lock call had failed, a retry by transaction and an unlock could leave the lock held](retry_at_etcd_revives_released_lock.md)
+- [A damaged object of a newly declared kind was served as deleted](new_kind_drops_emptied_object.md)
+- [An exported lone store that restarts overtakes its etcd, where a watch then misses changes](restarted_lone_store_overtakes_export.md)
+- [After a move and the deletion of the old copy, an old cache serves the retired prefix again](deleted_prefix_is_served_again.md)
+- [A starting cache with no file replaces a deleted record by the default collections](starting_cache_drops_deleted_record.md)
+- [An update brought a deleted object back](update_revives_deleted_object.md)
+- [An update with no version replaced kinds for which Kubernetes demands one](blind_update_replaces_guarded_kind.md)
+- [JSON kept the spelling of a release that had been taken back](withdrawn_release_keeps_its_json.md)
+- [A cache of 0.7.0 that follows a wrong copy lets its clients keep it](old_chained_cache_resumes_wrong_copy.md)
 - [An informer keeps a canary's defaults if no cache could record that build](full_etcd_leaves_build_unrecorded.md) (**open**)
 - [An informer kept the defaults of a kube-apiserver that ended at once, or shared its address](unnamed_build_answers_forwarded_list.md)
 - [The witness lacked a write that came with a second copy](witness_lacks_copied_write.md)
@@ -396,6 +430,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Security
 
+- [A cache for a tenant with no data served another tenant's objects](empty_tenant_serves_others_objects.md)
+- [A caller at the second port could choose its address in the audit log](second_port_logs_forged_source.md)
+- [Any caller could choose the client address in the audit log](any_caller_names_its_audit_address.md)
+- [A former client of etcd could take new secrets from a cache for 65 s](former_client_takes_later_secrets.md)
+- [Stalled TLS hellos from many addresses hold up other nodes' dials](stalled_hellos_hold_up_dials.md) (**open**)
 - [An offer admitted its writer after etcd no longer did](offer_outlives_etcd_access.md)
 - [One GET with many headers aborted a cache in front of kube-apiserver](many_header_names_abort_cache.md)
 - [A new identity header made any user with a certificate an administrator](new_group_header_is_not_removed.md)
@@ -498,6 +537,22 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [One TTL after an election, the leases of Events stopped the store for seconds](leases_of_events_stop_the_store.md)
+- [Another client's lagging watch made a cache fall ever further behind etcd](feed_stays_behind_at_current_member.md) (**open**)
+- [A reload that could not bind an address closed the running balancer](refused_reload_closes_balancer.md)
+- [Moving the pods left the `kubernetes` Service with no endpoint](moving_pods_empties_service.md)
+- [The new static pod stopped a cache of 0.7.0](upgrade_step_stops_old_cache.md)
+- [The second port kept a leader at a frozen kube-apiserver](second_port_keeps_frozen_apiserver.md)
+- [The balancer kept the clients of a full cache that froze](balancer_keeps_frozen_full_cache.md)
+- [An import from etcd took time in proportion to the square of the keys](import_time_grows_with_square.md)
+- [A million idle leases made writes ten times as slow, and deposed the leader](many_leases_slow_every_write.md)
+- [A suspended member with slow name lookups never returned](suspended_member_with_slow_lookups_never_returns.md)
+- [A Txn of serializable reads waited 10 s for a leader](serializable_txn_waits_for_leader.md)
+- [A second deletion of a collection stalled its client's writes](second_deletecollection_stalls_writes.md)
+- [The balancer kept a cache whose serving threads hung](balancer_keeps_cache_with_hung_threads.md)
+- [A distant member never rejoined from a disk on which every id was out of date](distant_old_disk_never_rejoins.md)
+- [A member that was only frozen when it was suspended stopped as removed](frozen_suspended_member_exits.md)
+- [`balancer reload` loaded a file that led to no server](reload_loads_file_without_servers.md)
 - [A custom resource stays at a lagging kube-apiserver, though a healthy one is at hand](custom_kind_stays_at_lagging_apiserver.md) (**open**)
 - [While kube-apiserver's watch cache lags, every starting cache lists for itself](lagging_apiserver_makes_every_cache_list.md) (**open**)
 - [Every cache replays an outage's changes if only the margin is out of reach](lost_margin_makes_every_cache_replay.md) (**open**)
@@ -508,13 +563,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cache that cannot start a resource refuses its lists, and stays ready](unstarted_kind_passes_readyz.md) (**open**)
 - [A cache sends a slow list of a custom resource up to six times](slow_list_is_sent_six_times.md) (**open**)
 - [On Kubernetes 1.29, a resume after a long outage waits a minute, and then gets 410](older_apiserver_holds_far_resume.md) (**open**)
-- [A cache that starts just after the note was deleted erases an acceptance](starting_cache_erases_acceptance.md) (**open**)
+- [A cache that starts just after the note was deleted erases an acceptance](starting_cache_erases_acceptance.md)
 - [A cache that restarts while only the events' etcd is down refuses every caller with a certificate](events_outage_hangs_restarted_cache.md) (**open**)
 - [Draining a kube-apiserver behind a shared address made forwarded lists get 429 for a minute](drained_apiserver_refuses_forwarded_lists.md)
-- [Restarting a wrong cache makes a cache behind it report a rollback](cured_cache_raises_rollback_alarm.md) (**open**)
+- [Restarting a wrong cache makes a cache behind it report a rollback](cured_cache_raises_rollback_alarm.md)
 - [A member that had dropped its first identity ignored `member disk-lost`](emptied_member_ignores_disk_lost.md)
 - [An old witness raised an alarm that the operator had settled](stale_witness_raises_settled_alarm.md)
-- [A reload by `haproxy -sf` aborts the old balancer](reload_crashes_balancer.md) (**open**)
+- [A reload by `haproxy -sf` aborts the old balancer](reload_crashes_balancer.md)
 - [After an upgrade, a tenant whose retired prefix had been deleted was refused](moved_tenant_is_refused_after_upgrade.md)
 - [With only the API, watchers got neither a change nor 410](cut_off_watch_strands_kind.md)
 - [A paused cache kept a hopeless watch for as long as that watch kept etcd from answering](hopeless_watch_starves_probes.md)
@@ -820,6 +875,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Needless "too old"
 
+- [A cache in a pod dropped a slow but steady watcher](cache_in_pod_drops_steady_watcher.md)
 - [A busy kube-apiserver is taken for one that has forgotten the past](busy_apiserver_counts_as_forgetful.md) (**open**)
 - [A slow access review turns a resume that memory could serve into a 410](slow_review_expires_resume.md) (**open**)
 - [A pause of kube-apiserver makes a restarted cache give up the past](pause_discards_pending_past.md) (**open**)
@@ -955,6 +1011,25 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Smaller
 
+- [`tidemark verify` passed a cache that delivered no event](verify_passes_silent_cache.md)
+- [On HAProxy 3.2, a refused reload counted as done](refused_reload_counts_as_done.md)
+- [The dashboard showed no latency](dashboard_shows_no_latency.md)
+- [The dashboard hid a cache's first storm of relists](dashboard_hides_relist_storm.md)
+- [Preflight passed an etcd with members that were too old](preflight_passes_old_etcd_members.md)
+- [Preflight passed a balancer that ends TLS](preflight_passes_balancer_that_ends_tls.md)
+- [An overruled member that had been suspended stayed without a name](overruled_suspended_member_stays_unnamed.md)
+- [A restarting lone store refused the writes that came while it skipped ahead](restarting_lone_store_refuses_writes.md)
+- [With a raised `--max-txn-ops`, a Txn of little work was refused](raised_txn_limit_refuses_small_work.md)
+- [`kubectl describe` panicked on a workload with no `replicas`](describe_panics_without_replicas.md)
+- [A role with a colon in its name was refused](role_name_with_colon_is_refused.md)
+- [Another spelling of a quantity raised the generation](same_quantity_raises_generation.md)
+- [`kubectl diff` showed a status that was not stored](diff_shows_status_that_is_not_stored.md)
+- [`/scale` in protobuf failed for a workload that did not convert](scale_ignores_second_encoding.md)
+- [A write to `/status` dropped its annotations](status_write_drops_annotations.md)
+- [The chart's `flags` could not change a flag of its manifest](chart_repeats_flags.md)
+- [A large collection could never be deleted](large_collection_is_never_deleted.md)
+- [A cache's flags were judged by `--kubeconfig`, and not by its mode](refused_flag_exits_with_1.md)
+- [A member with ten million objects took 20 s to exit](stopped_member_frees_its_state.md)
 - [Every cache replays an outage's changes if the resumes come before the next write](paused_writers_make_every_cache_replay.md) (**open**)
 - [A cache that has recovered still sends slow reads away](recovered_cache_sends_reads_away.md) (**open**)
 - [While no kube-apiserver is ready, real refusals become 429](once_ready_apiserver_hides_refusals.md) (**open**)
@@ -1164,3 +1239,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a reload of the balancer, a frozen cache ended the scheduler](second_port_keeps_frozen_cache_after_reload.md)
 - [HAProxy refused the balancer's file for caches with IPv6 addresses](balancer_config_for_ipv6_is_refused.md)
 - [The pacer's floor ran away, and flooded a slow link](pacers_floor_floods_slow_link.md)
+
+## Scripts that a design's entry covers
+
+Other scripts with no entry of their own name are named in their twin's.
+
+| Script | Entry |
+| --- | --- |
+| `bad_value_looks_deleted`, `name_differs_from_key` | [bad-values](../bad-values.md) |
+| `index_thrash` | [cost-of-fixes](../cost-of-fixes.md) |
+| `one_refused_slice_stops_edge` | [edges-in-trouble](../edges-in-trouble.md) |
+| `upgrade_after_overrule` | [choosing-a-history](../choosing-a-history.md) |
+| `upgrade_keeps_gateways_informers` | [new-defaults](../new-defaults.md) |
+| `witness_beside_released_cache` | [witness](../witness.md) |

@@ -1,4 +1,4 @@
-# Blind update replaces guarded kind
+# An update with no version replaced kinds for which Kubernetes demands one
 
 Status: fixed.
 

@@ -1,4 +1,4 @@
-# Describe panics without replicas
+# `kubectl describe` panicked on a workload with no `replicas`
 
 Status: fixed.
 

@@ -1,4 +1,4 @@
-# Diff shows status that is not stored
+# `kubectl diff` showed a status that was not stored
 
 Status: fixed.
 

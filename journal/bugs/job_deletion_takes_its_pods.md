@@ -1,4 +1,4 @@
-# Job deletion takes its pods
+# Deleting a job with no policy took its pods
 
 Status: fixed.
 

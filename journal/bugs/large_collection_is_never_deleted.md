@@ -1,4 +1,4 @@
-# Large collection is never deleted
+# A large collection could never be deleted
 
 Status: fixed.
 

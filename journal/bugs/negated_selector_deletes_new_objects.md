@@ -1,4 +1,4 @@
-# Negated selector deletes new objects
+# A negated field selector deleted new objects
 
 Status: fixed.
 

@@ -1,4 +1,4 @@
-# New version lets collector delete
+# A kind's new version made the garbage collector delete dependents
 
 Status: fixed.
 

@@ -1,4 +1,4 @@
-# Role name with colon is refused
+# A role with a colon in its name was refused
 
 Status: fixed.
 

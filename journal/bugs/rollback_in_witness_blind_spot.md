@@ -15,4 +15,4 @@ To miss none, it would need a digest for each lost revision, and a pass over all
 
 **Why the rest has no fix.** With `--stateless`, or a witness that goes back with etcd's disk, nothing is left that has seen the lost writes. That is [a new cache](new_cache_resumes_across_rollback.md), and its proof holds.
 
-**Test.** `busy_keys_push_no_quiet_one_out_and_older_puts_are_kept_ever_more_thinly`, and `bugs/scripts/rollback_in_witness_blind_spot.py`, which is expected to fail with `stateless` and `disk`.
+**Test.** `busy_keys_push_no_quiet_one_out_and_older_puts_are_kept_ever_more_thinly`, and `bugs/scripts/rollback_in_witness_blind_spot.py`, which is expected to fail with `stateless`, its default, and `disk`.

@@ -1,4 +1,4 @@
-# Same quantity raises generation
+# Another spelling of a quantity raised the generation
 
 Status: fixed.
 

@@ -1,4 +1,4 @@
-# Scale ignores second encoding
+# `/scale` in protobuf failed for a workload that did not convert
 
 Status: fixed.
 

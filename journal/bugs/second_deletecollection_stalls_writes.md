@@ -1,4 +1,4 @@
-# Second deletecollection stalls writes
+# A second deletion of a collection stalled its client's writes
 
 Status: fixed.
 

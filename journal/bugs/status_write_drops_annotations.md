@@ -1,4 +1,4 @@
-# Status write drops annotations
+# A write to `/status` dropped its annotations
 
 Status: fixed.
 

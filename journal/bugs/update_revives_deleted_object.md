@@ -1,4 +1,4 @@
-# Update revives deleted object
+# An update brought a deleted object back
 
 Status: fixed.
 
