@@ -1247,8 +1247,7 @@ Other scripts with no entry of their own name are named in their twin's.
 | Script | Entry |
 | --- | --- |
 | `bad_value_looks_deleted`, `name_differs_from_key` | [bad-values](../bad-values.md) |
-| `index_thrash` | [cost-of-fixes](../cost-of-fixes.md) |
-| `one_refused_slice_stops_edge` | [edges-in-trouble](../edges-in-trouble.md) |
+| `index_thrash`, `one_refused_slice_stops_edge` | [edges-in-trouble](../edges-in-trouble.md) |
 | `upgrade_after_overrule` | [choosing-a-history](../choosing-a-history.md) |
 | `upgrade_keeps_gateways_informers` | [new-defaults](../new-defaults.md) |
 | `witness_beside_released_cache` | [witness](../witness.md) |
