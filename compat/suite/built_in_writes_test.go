@@ -104,7 +104,7 @@ func TestBuiltInKindsAreWrittenAsByKubeAPIServer(t *testing.T) {
 	}
 }
 
-// compareWrite sends w to both. Tidemark fills in no defaults, so if an object at path differs, kube-apiserver is
+// compareWrite sends w to both. Tidemark fills in few defaults, so if an object at path differs, kube-apiserver is
 // asked what it makes of Tidemark's. With no path, both must be the same as they are.
 func compareWrite(t *testing.T, reference, ours *builtInTarget, w randomWrite, path string) writeAnswer {
 	want := reference.send(t, w)
