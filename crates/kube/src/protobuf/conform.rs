@@ -9,6 +9,7 @@ use crate::field_error::Path;
 
 /// Says whether to keep a member that a Go type lacks, given that type and the member's name. It gets
 /// a path too, except for a `kind` or an `apiVersion`, of which kube-apiserver does not warn.
+/// It is asked the same about a quantity that Go would spell otherwise, with its text for a name.
 pub(crate) type KeepsMember<'a> = dyn FnMut(MessageId, &str, Option<Path>) -> bool + 'a;
 
 /// The members that have been taken out of a value and of those inside it, and are to be kept.
@@ -73,7 +74,10 @@ fn prune(
         (Form::Object, Value::Object(members)) => members,
         (Form::Quantity, value @ (Value::String(_) | Value::Number(_))) => {
             let text = (value.as_str()).map_or_else(|| value.to_string(), str::to_owned);
-            *value = quantity::canonical(&text)?.into();
+            let canonical = quantity::canonical(&text)?;
+            if canonical != text && !keeps(message, &text, None) {
+                *value = canonical.into();
+            }
             return Ok(());
         }
         _ => return Ok(()),

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use super::budget::Budget;
 use super::{Change, text};
+use crate::collection::Collection;
 use crate::schema::is_same_except;
 use crate::selector::labels::is_segment;
 use crate::status::Status;
@@ -39,8 +40,10 @@ impl Change {
             let is_first = old.is_none() || self.is_whole();
             defaults.extend(status_defaults(kind, object, is_first));
         }
-        for (path, default) in defaults.into_iter().filter(|(_, it)| !it.is_null()) {
-            fill(object, path, default, budget)?;
+        for (path, default) in defaults {
+            if !default.is_null() && !declares_otherwise(collection, path, &default) {
+                fill(object, path, default, budget)?;
+            }
         }
         if kind == "EndpointSlice"
             && changes(object, "/ports")
@@ -60,7 +63,6 @@ type FieldDefault = (&'static [&'static str], Value);
 
 fn spec_defaults(kind: &str, object: &Value) -> Vec<FieldDefault> {
     const REPLICAS: &[&str] = &["spec", "replicas"];
-    const STRATEGY: &[&str] = &["spec", "updateStrategy", "type"];
     const ACCOUNT: &[&str] = &["spec", "serviceAccountName"];
     match kind {
         "Pod" => vec![
@@ -73,13 +75,30 @@ fn spec_defaults(kind: &str, object: &Value) -> Vec<FieldDefault> {
         "Service" => vec![(&["spec", "type"], json!("ClusterIP"))],
         "Secret" => vec![(&["type"], json!("Opaque"))],
         "Deployment" | "ReplicaSet" => vec![(REPLICAS, json!(1))],
-        "StatefulSet" => vec![(REPLICAS, json!(1)), (STRATEGY, json!("RollingUpdate"))],
-        "DaemonSet" => vec![(STRATEGY, json!("RollingUpdate"))],
+        "StatefulSet" => [vec![(REPLICAS, json!(1))], strategy_defaults(kind, object)].concat(),
+        "DaemonSet" => strategy_defaults(kind, object),
         "ReplicationController" => vec![
             (REPLICAS, json!(1)),
             (&["spec", "selector"], labels_of_template(object)),
         ],
         _ => Vec::new(),
+    }
+}
+
+/// Clients that see the type `RollingUpdate` follow the pointers beside it, so the type never comes alone.
+fn strategy_defaults(kind: &str, workload: &Value) -> Vec<FieldDefault> {
+    const TYPE: &[&str] = &["spec", "updateStrategy", "type"];
+    const UNAVAILABLE: &[&str] = &["spec", "updateStrategy", "rollingUpdate", "maxUnavailable"];
+    const SURGE: &[&str] = &["spec", "updateStrategy", "rollingUpdate", "maxSurge"];
+    const PARTITION: &[&str] = &["spec", "updateStrategy", "rollingUpdate", "partition"];
+    let (strategy, rolling) = (&workload["spec"]["updateStrategy"], json!("RollingUpdate"));
+    let has_type = !strategy["type"].is_null();
+    match kind {
+        _ if has_type && strategy["type"] != rolling => Vec::new(),
+        "DaemonSet" => vec![(TYPE, rolling), (UNAVAILABLE, json!(1)), (SURGE, json!(0))],
+        // Kubernetes leaves such a stateful set as it is.
+        _ if has_type && strategy["rollingUpdate"].is_null() => Vec::new(),
+        _ => vec![(TYPE, rolling), (PARTITION, json!(0))],
     }
 }
 
@@ -107,6 +126,20 @@ fn status_defaults(kind: &str, object: &Value, is_first: bool) -> Vec<FieldDefau
         "Namespace" => vec![(PHASE, json!("Active"))],
         _ => Vec::new(),
     }
+}
+
+/// Whether the operator has given the absence of the field at `path` another meaning than `default`:
+/// a default of their own, a place in a chain of fallbacks, or that the object has no owner.
+fn declares_otherwise(collection: &Collection, path: &[&str], default: &Value) -> bool {
+    let fields = &collection.fields;
+    let mut at_path =
+        (fields.iter().enumerate()).filter(|(_, it)| it.path.split('.').eq(path.iter().copied()));
+    at_path.any(|(position, field)| {
+        !field.default.is_empty() && *default != field.default
+            || !field.fallbacks.is_empty()
+            || fields.iter().any(|it| it.fallbacks.contains(&position))
+            || collection.owner_fields.contains(&position)
+    })
 }
 
 fn labels_of_template(workload: &Value) -> Value {

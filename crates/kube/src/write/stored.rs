@@ -23,7 +23,8 @@ pub(super) struct Stored {
     /// It has its type and its name.
     pub object: Value,
     pub inexact: Inexact,
-    /// Its members that Kubernetes' Go types lack, each with the type that it was found in.
+    /// Its members that Kubernetes' Go types lack, each with the type that it was found in. So too
+    /// the quantities that Go would spell otherwise, which a patch may test for as it has read them.
     unknown: HashSet<(MessageId, String)>,
 }
 

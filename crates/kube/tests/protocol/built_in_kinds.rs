@@ -131,6 +131,70 @@ fn a_workload_has_the_fields_that_kubectl_follows() {
 }
 
 #[test]
+fn a_rolling_update_comes_with_the_pointers_that_helm_follows() {
+    let limits = json!({"maxUnavailable": 1, "maxSurge": 0});
+    for (plural, sent, expected) in [
+        ("daemonsets", json!({}), limits.clone()),
+        ("daemonsets", json!({"type": "RollingUpdate"}), limits),
+        ("daemonsets", json!({"type": "OnDelete"}), Value::Null),
+        ("statefulsets", json!({}), json!({"partition": 0})),
+        (
+            "statefulsets",
+            json!({"type": "RollingUpdate"}),
+            Value::Null,
+        ),
+    ] {
+        let body = json!({"spec": {"updateStrategy": sent}});
+        let strategy = &create(&format!("{APPS}/{plural}"), body)["spec"]["updateStrategy"];
+        assert_eq!(strategy["rollingUpdate"], expected, "{plural} {sent}");
+    }
+}
+
+#[test]
+fn a_write_leaves_a_field_out_whose_absence_the_declaration_gives_a_meaning() {
+    for (setting, is_filled) in [
+        ("defaults = {'spec.schedulerName' = 'mine'}", false),
+        (
+            "fallbacks = {'spec.schedulerName' = 'spec.nodeName'}",
+            false,
+        ),
+        ("fallbacks = {'status.podIP' = 'spec.schedulerName'}", false),
+        ("owner = 'spec.schedulerName'", false),
+        (
+            "defaults = {'spec.schedulerName' = 'default-scheduler'}",
+            true,
+        ),
+    ] {
+        let file = format!("[[collection]]\nplural = 'pods'\n{setting}");
+        let (catalog, path) = (
+            Catalog::new("/registry/", &file).unwrap(),
+            format!("{CORE}/pods"),
+        );
+        let write = Write::parse(&catalog, "POST", &path, "", "", "").unwrap();
+        let spec = &apply(write, named(), None).unwrap().object["spec"];
+        assert_eq!(spec.get("schedulerName").is_some(), is_filled, "{setting}");
+        assert_eq!(spec["restartPolicy"], "Always");
+    }
+}
+
+#[test]
+fn a_stored_quantity_keeps_the_spelling_that_its_readers_see() {
+    let older = json!({"spec": {"overhead": {"cpu": "0.5"}}});
+    let (path, media_type) = (format!("{CORE}/pods/a"), "application/json-patch+json");
+    let patch = |operations| {
+        let write = Write::parse(&catalog(), "PATCH", &path, "", "", media_type).unwrap();
+        apply(write, operations, Some(&older)).unwrap()
+    };
+    let tested = patch(json!([{"op": "test", "path": "/spec/overhead/cpu", "value": "0.5"}]));
+    assert_eq!(tested.effect, Effect::Nothing);
+    let added = patch(json!([{"op": "add", "path": "/spec/overhead/memory", "value": "1024Mi"}]));
+    assert_eq!(
+        added.object["spec"]["overhead"],
+        json!({"cpu": "0.5", "memory": "1Gi"})
+    );
+}
+
+#[test]
 fn a_write_that_changes_nothing_shows_the_object_as_it_was_created() {
     for path in [
         CORE.to_owned() + "/services",
