@@ -192,12 +192,12 @@ local function close_older_connections_of_control_plane(cache)
     end
 end
 
--- The same for a kube-apiserver that a client of that file has fallen back to. One that refuses the dial is stopping,
--- and may still finish its writes, so only a timeout counts.
-local function watch_apiserver_after_reload(server)
+-- Cuts a frozen kube-apiserver that a client of that file has fallen back to. HAProxy's check of /readyz cannot, since a slow
+-- etcd fails it too. One that refuses the dial is stopping, and may still finish its writes, so only a timeout counts.
+local function watch_apiserver(server)
     while not is_finished() do
         core.msleep(APISERVER_PERIOD_MS)
-        if core.get_info().Stopping == 1 and server:get_stats().scur > 0 then
+        if server:get_stats().scur > 0 then
             local host, port = server:get_addr():match("^(.*):(%d+)$")
             local socket, began = core.tcp(), now_ms()
             socket:settimeout(APISERVER_TIMEOUT_SECONDS)
@@ -340,7 +340,7 @@ core.register_init(function()
     local control_plane = core.backends["control-plane"]
     for name, server in pairs(control_plane and control_plane.servers or {}) do
         if name:find("^apiserver") then
-            core.register_task(function() watch_apiserver_after_reload(server) end)
+            core.register_task(function() watch_apiserver(server) end)
         end
     end
     core.register_task(watch_silences)

@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** Only the caches had `on-marked-down shutdown-sessions`. After a reload, the old process checked no kube-apiserver at all.
 
-**Fix.** The kube-apiservers have that option too, and a failed check is repeated after 250 ms. In an old process, `haproxy.lua` asks each kube-apiserver that still has clients once a second, and closes them after 4 s of silence. `on-marked-up shutdown-backup-sessions` would bring leaders back to the caches, but would cut their writes for no fault.
+**Fix.** `haproxy.lua` asks each kube-apiserver that still has clients once a second, and closes them after 4 s of silence. Giving them that option too was tried first, and [cut them at every stall of etcd](second_port_cuts_at_etcd_stall.md). `on-marked-up shutdown-backup-sessions` would bring leaders back to the caches, but would cut their writes for no fault.
 
-**Cost.** A kube-apiserver that closes its port as it stops has its remaining connections at this port cut. The kube-apiservers' section of a cut-over still cuts nobody, as a plain balancer does not.
+**Cost.** The kube-apiservers' section of a cut-over still cuts nobody, as a plain balancer does not.
 
 **Test.** `bugs/scripts/second_port_keeps_frozen_apiserver.py`, and `bugs/scripts/second_port_keeps_frozen_apiserver_after_reload.py`.

@@ -457,6 +457,42 @@ async fn leases_that_run_out_together_end_a_few_thousand_keys_at_a_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_lease_ends_although_smaller_ones_run_out_during_every_commit() {
+    let disk = MemoryDisk::default();
+    let mut member = Member::start(&disk, 1).await;
+    let large = LeaseGrantRequest { id: 1, ttl: 5 };
+    member.lease.lease_grant(large).await.unwrap();
+    for part in 0..33 {
+        let puts = (0..128).map(|nth| RequestOp {
+            request: Some(Request::RequestPut(PutRequest {
+                key: format!("/{part}/{nth}").into(),
+                lease: 1,
+                ..Default::default()
+            })),
+        });
+        let txn = TxnRequest {
+            success: puts.collect(),
+            ..Default::default()
+        };
+        member.kv.txn(txn).await.unwrap();
+    }
+    disk.set_sync_delay(Duration::from_millis(60));
+    for id in 2..1000 {
+        let (mut lease, small) = (member.lease.clone(), LeaseGrantRequest { id, ttl: 2 });
+        tokio::spawn(async move { lease.lease_grant(small).await });
+        sleep(Duration::from_millis(10)).await;
+    }
+    let count = RangeRequest {
+        key: "/".into(),
+        range_end: "0".into(),
+        count_only: true,
+        serializable: true,
+        ..Default::default()
+    };
+    assert_eq!(member.kv.range(count).await.unwrap().get_ref().count, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_member_stops_although_its_disk_does_not_answer() {
     let disk = Arc::new(StuckDisk::default());
     let (nobody, stop) = (

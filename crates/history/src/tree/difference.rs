@@ -32,7 +32,8 @@ impl<T: Clone + PartialEq> Tree<T> {
                     (Some(_), None) => Ordering::Less,
                     (None, Some(_)) => Ordering::Greater,
                     (Some(was), Some(is)) if was.is_same_as(is) => {
-                        (old.0.pop(), new.0.pop());
+                        old.0.pop();
+                        new.0.pop();
                         continue;
                     }
                     // Of two parts that begin alike, the larger may contain the other.

@@ -8,6 +8,8 @@ use tokio::time::Instant;
 
 use super::SLOWEST_COUNTED_PACE;
 
+const FIRST_RANK: u64 = 0;
+
 /// A countdown starts only once its renewal has been applied here, so it can end late but never early.
 #[derive(Default)]
 pub(crate) struct Countdowns {
@@ -78,10 +80,23 @@ impl Countdowns {
         };
         let (lease, countdown) = (leases.get(id).zip(self.all.get_mut(&id)))
             .expect("the countdowns are those of these leases");
-        countdown.rank = (leases.key_count(id) as u64).saturating_mul(lease.ttl_seconds as u64);
+        let weight = (leases.key_count(id) as u64).saturating_mul(lease.ttl_seconds as u64);
+        countdown.rank = weight.saturating_add(FIRST_RANK + 1);
         self.by_deadline.remove(&(deadline, id));
         self.by_rank.insert((countdown.rank, id));
         true
+    }
+
+    /// A lease that did not fit into one command leads the next. Otherwise it would never fit, as long
+    /// as a smaller one ran out during each commit.
+    pub(super) fn put_first(&mut self, left_out: Option<LeaseId>) {
+        if let Some(id) = left_out
+            && let Some(countdown) = self.all.get_mut(&id)
+            && self.by_rank.remove(&(countdown.rank, id))
+        {
+            countdown.rank = FIRST_RANK;
+            self.by_rank.insert((FIRST_RANK, id));
+        }
     }
 
     /// The leases that should end, in order, each with the number of its keys.

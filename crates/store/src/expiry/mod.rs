@@ -113,10 +113,11 @@ pub(crate) async fn run(member: Arc<Member>, countdowns: Arc<Mutex<Countdowns>>)
             counted_until = Instant::now();
         } else if !batch.leases.is_empty() {
             pace.spend(batch.keys);
+            tracker.countdowns.lock().put_first(batch.left_out);
             let leases = batch.leases;
             // Whatever a failure leaves undone is found again at the next tick.
             let outcome = member.propose(Command::Expire(Expiry { term, leases }));
-            has_more_to_end = matches!(outcome.await, Ok(Ok(_))) && batch.is_full;
+            has_more_to_end = matches!(outcome.await, Ok(Ok(_))) && batch.left_out.is_some();
         }
         (unproven, last_probe) = (Duration::ZERO, probe);
     }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidemark_mvcc::LeaseStamp;
+use tidemark_mvcc::{LeaseId, LeaseStamp};
 
 /// Deleting this many takes about 30 ms, and other writes get in between two commands. A lease without
 /// keys counts for one. A larger lease gets a command of its own, since its keys go in one revision.
@@ -30,8 +30,8 @@ pub(super) struct Pace {
 pub(super) struct Batch {
     pub leases: Vec<LeaseStamp>,
     pub keys: usize,
-    /// Whether only the size of a command has kept the next lease out.
-    pub is_full: bool,
+    /// The next lease, if only the size of a command has kept it out.
+    pub left_out: Option<LeaseId>,
 }
 
 impl Default for Pace {
@@ -58,7 +58,7 @@ impl Pace {
             }
             cost += keys.max(1);
             if cost > KEYS_PER_COMMAND && !batch.leases.is_empty() {
-                batch.is_full = true;
+                batch.left_out = Some(lease.id);
                 break;
             }
             batch.leases.push(lease);

@@ -142,7 +142,7 @@ fn commands_for(mut sizes: &[usize]) -> Vec<(usize, usize)> {
         pace.spend(batch.keys);
         sizes = &sizes[batch.leases.len()..];
         commands.extend((!batch.leases.is_empty()).then_some((tick, batch.keys)));
-        if !batch.is_full {
+        if batch.left_out.is_none() {
             pace.advance(TICK, sizes.iter().sum());
             tick += 1;
         }
