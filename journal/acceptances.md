@@ -65,6 +65,7 @@ A compare of `create_revision` or `version` can still match a lost key, since on
 
 ## The exhaustive check
 
-`crates/mirror/src/restores/sequences/` runs the judge against a model of etcd and two caches. It takes every sequence of four out of 16 steps, from five beginnings, and then brings back the caches that are away.
+`crates/mirror/src/restores/sequences/` runs the judge against a model of etcd and two caches. It takes every sequence of five out of 16 steps, from five beginnings, and then brings back the caches that are away.
+That is 6.4 million sequences, in about 25 core-seconds. Its only failures so far came from a mistake in the model. No fault was planted to see that it is caught.
 The operator's clock runs backwards, and clients pass every lost revision before a cache looks. The promises are checked against what each cache has seen in the model, and never against the judge's own state.
 It does not model the calls to etcd, a write of the note that fails, chained caches, or members that diverge.
