@@ -34,7 +34,7 @@ pub struct Stored {
     pub is_listed: bool,
     /// Where its clients have gone, by its listing, which outlives the deletion of a retired prefix.
     /// Releases up to 0.8.0 note that only in the record.
-    pub(super) listed_as_moved_to: Option<String>,
+    pub listed_as_moved_to: Option<String>,
     pub(super) of_0_5: Option<KeyValue>,
 }
 

@@ -203,6 +203,16 @@ impl Store {
             (None, None) => Catalog::new(prefix, "")?,
         };
         let declared = catalog.declared_resources();
+        let moved_to = match &found {
+            Some(Ok(record)) => &record.moved_to,
+            Some(Err(_)) | None => &stored.listed_as_moved_to,
+        };
+        // They have kept their path, which a new tenant of this prefix would get too.
+        if let Some(to) = moved_to {
+            bail!(
+                "the clients of {prefix} have moved to {to}: give --prefix {to}, or move them back with `tidemark collections move --from {to} --to {prefix}`"
+            );
+        }
         let present = live_record(&stored).ok();
         let present = present.and_then(|it| it.catalog(prefix).ok());
         let mut relocations = present.map_or(Vec::new(), |it| Relocation::all(&it, &catalog));
@@ -227,7 +237,7 @@ impl Store {
                 .context("the caches of 0.5.0 had other --collections, or another --prefix")?;
                 write
             }
-            Some(Ok(record)) if record.moved_to.is_none() => {
+            Some(Ok(record)) => {
                 if record.has_collections_of(&catalog) {
                     return Ok(format!("{prefix} has these collections already\n"));
                 }
@@ -237,13 +247,7 @@ impl Store {
                 }
                 stored.replace(&record.changed_to(&catalog, prefix))
             }
-            Some(record) => {
-                // They have kept their path, which a new tenant of this prefix would get too.
-                if let Some(to) = record.ok().and_then(|it| it.moved_to) {
-                    bail!(
-                        "the clients of {prefix} have moved to {to}: give --prefix {to}, or move them back with `tidemark collections move --from {to} --to {prefix}`"
-                    );
-                }
+            Some(Err(_)) => {
                 let record = CollectionsRecord::default().changed_to(&catalog, prefix);
                 stored.replace(&record.of_tenant(&stored.tenant).renewed())
             }

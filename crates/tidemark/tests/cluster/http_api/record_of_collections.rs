@@ -201,6 +201,8 @@ async fn a_retired_prefix_stays_retired_when_its_keys_are_deleted() {
         reply.is_ok_and(|it| it.status == 429 && it.text().contains("moved to /blue/"))
     })
     .await;
+    let applied = cluster.cli(&["collections", "apply", "/dev/null"]).await;
+    assert!(applied.failure().contains("moved to /blue/"));
     assert_eq!(store.get(RECORD).await, None);
 }
 
