@@ -62,7 +62,8 @@ fn a_bad_verdict_refuses_every_revision_and_only_a_certain_one_makes_clients_lis
         );
         assert!((1..=80).all(|revision| refusal(&validity, revision) == Some(why)));
         assert_eq!(validity.check_verdict(), Err(why));
-        assert_eq!(why.is_temporary(), !verdict.expires_revisions());
+        let is_certain = matches!(verdict, Verdict::Reused | Verdict::OtherEtcd);
+        assert_eq!(why.is_temporary(), !is_certain);
     }
 }
 
