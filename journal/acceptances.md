@@ -24,6 +24,8 @@ A disk that is put back takes a restart, so each epoch has one history. An accep
 | The acceptance lists the cache's last epoch as ended. The command copies the note's list, and each cache that hears of it in time adds its own | Everything |
 | The acceptance was made within the cache's last epoch | The verdict. A loss that shows now has come after the acceptance |
 
+The first does not hold for [an epoch that the cache has left before](bugs/running_etcd_with_old_acceptance_ends_alarm.md), since two etcds have then run at once.
+
 **One case cannot be decided.** A cache returns and finds its writes missing, and an acceptance that it has never seen, and etcd has restarted since that. Either etcd was rolled back, accepted and restarted.
 Or it was accepted long ago on a disk that was then moved aside, while the cache followed a copy, and that disk is back. The disk and the witness hold the same bytes in both, unless another cache has noted the order.
 The cache raises the alarm, and the operator accepts again. 0.8.0 guessed by the clock, and was wrong in the second case.
@@ -46,14 +48,14 @@ The files of overlapping restarts are now emptied once the new witness is on dis
 | Another root and the same cluster id, and the cache has `--state-dir` | All caches |
 | Another root, otherwise | Only this cache |
 
-The last row also holds if the root differs and compaction has left nothing to compare. There the cache writes no verdict and leaves its file alone. So a mistyped `--upstream` stops no other cluster, and costs nothing once it is corrected.
+The last row also holds if the root differs and compaction has left nothing to compare. There the cache writes no verdict and leaves its file alone. So a mistyped `--upstream` stops no other cluster, and raises no alarm once it is corrected. [A list from the other etcd](bugs/corrected_upstream_resumes_other_etcd.md) can then still be resumed.
 Writing the verdict wherever etcd has no note was rejected: deleting the file would then be no way out, and the protection would depend on which cache starts first.
 The price is that a cache with no witness, such as one behind this one, still serves in that row.
 
 ## After a documented restore of reused revisions
 
 The bump moves etcd's revision and no key's. So the alarm now passes into a second stage, which ends when every key has been written again. Whoever does that then writes an acceptance.
-A cache does it if it may write all keys and etcd holds at most 256 MiB, and `accept-restore` does it otherwise. A cache's acceptance ends only verdicts, since no client was restarted for it.
+A cache does it if it may write all keys and etcd holds at most 256 MiB and [has the room](bugs/unasked_rewrite_fills_etcd.md), and `accept-restore` does it otherwise. A cache's acceptance ends only verdicts, since no client was restarted for it.
 
 | Option that lost | Why |
 | --- | --- |

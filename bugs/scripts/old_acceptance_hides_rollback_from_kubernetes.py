@@ -43,7 +43,10 @@ def check(rig):
     confirmed = write_plan("confirmed")
     need(read(), "the cache does not answer")
     swap_disk("aside", "copy")
-    need(until(lambda: b"revisions_refused 1" in rig.call(CACHE, "/metrics").body, 30), "the cache has not noticed the rollback")
+    need(
+        until(lambda: b"\ntidemark_cache_revisions_refused 1" in rig.call(CACHE, "/metrics").body, 30),
+        "the cache has not noticed the rollback",
+    )
     need(write_plan("lost") == confirmed, "the revision was not reused")
     held = read()
     time.sleep(2)

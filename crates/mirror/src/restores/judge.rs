@@ -260,6 +260,7 @@ impl Judge {
         }
         self.has_seen_restore |= is_restored || self.alarm != Alarm::None;
 
+        let is_bump_proven = self.alarm == Alarm::Bumped || self.highest < *reading.gap().start();
         if is_restored {
             let earlier = self.alarm.max(broken.map_or(Alarm::None, |it| it.alarm()));
             self.alarm = match self.is_proper(reading, knows_history) {
@@ -267,7 +268,13 @@ impl Judge {
                 false => Alarm::Raised,
             };
         }
-        self.alarm = self.alarm.max(sound.map_or(Alarm::None, |it| it.alarm()));
+        // A cache of 0.8.0 or earlier knows only that revisions are reused, and writes that back.
+        let is_echo = is_bump_proven
+            && self.alarm == Alarm::Bumped
+            && reading.chronology().epoch == Epoch::NONE;
+        if let Some(note) = sound.filter(|_| !is_echo) {
+            self.alarm = self.alarm.max(note.alarm());
+        }
         self.is_unexplained = !is_restored
             && sound.is_none()
             && (self.is_unexplained || (self.mark.is_none() && reading.shows_any_restore()));

@@ -161,8 +161,11 @@ impl Recalled {
             true => is_newer,
             false => ![0, own.acceptances].contains(&number),
         };
+        // An epoch that the cache had left behind has lasted beside its own, as when one address leads to two etcds.
+        let has_run_beside = self.is_from_elsewhere
+            || (noted.epoch != epoch && own.chronology.known.contains(noted.epoch));
         // The cache has not read this run of etcd since the acceptance, and any other run had ended by then.
-        let is_in_this_run = reading.has_run_since_acceptance() && !self.is_from_elsewhere;
+        let is_in_this_run = reading.has_run_since_acceptance() && !has_run_beside;
         let follows = acceptance.follows.contains(epoch);
         let follows_all = is_in_this_run || (follows && is_sound && !is_in_epoch);
         match is_unknown {

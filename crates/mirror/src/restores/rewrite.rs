@@ -10,7 +10,9 @@ use tidemark_kube::own_keys;
 use tidemark_proto::etcdserverpb::kv_client::KvClient;
 use tidemark_proto::etcdserverpb::maintenance_client::MaintenanceClient;
 use tidemark_proto::etcdserverpb::request_op::Request::RequestPut;
-use tidemark_proto::etcdserverpb::{PutRequest, RequestOp, StatusRequest, TxnRequest};
+use tidemark_proto::etcdserverpb::{
+    PutRequest, RequestOp, StatusRequest, StatusResponse, TxnRequest,
+};
 use tidemark_proto::mvccpb::KeyValue;
 use tokio::time::timeout;
 use tonic::transport::Channel;
@@ -21,29 +23,52 @@ use super::reading::Reading;
 use crate::timing::ETCD_PAST_SILENCE;
 use crate::upstream::own_request;
 
-/// etcd holds both versions of each key until it compacts. A cache risks that only far below the default quota.
+/// Only the operator has a larger etcd rewritten.
 const MAX_UNATTENDED_BYTES: i64 = 256 << 20;
+/// The same for an etcd that does not tell its quota, as before 3.6.
+const MAX_UNATTENDED_BYTES_WITHOUT_QUOTA: i64 = 8 << 20;
 const WRITES_AT_ONCE: usize = 32;
 
 /// Rewrites the keys of the etcd at `channel` if its restore needs that, and returns how many there were.
 pub async fn rewrite_reused_keys(channel: &Channel) -> anyhow::Result<Option<usize>> {
     let reading = timeout(ETCD_PAST_SILENCE, note::read_alone(channel)).await;
     let (reading, _) = reading.context("etcd does not answer; it is safe to run this again")??;
-    match reading.awaits_rewrite() {
-        true => (rewrite(channel, &reading).await.map(Some)).context(
-            "cannot give all keys new revisions; another run goes on with the rest, so compact etcd first if it is full",
-        ),
-        false => Ok(None),
+    if !reading.awaits_rewrite() {
+        return Ok(None);
     }
+    let count = async {
+        check_room(channel).await?;
+        rewrite(channel, &reading).await
+    };
+    let count = count
+        .await
+        .context("cannot give all keys new revisions; another run goes on with the rest")?;
+    Ok(Some(count))
+}
+
+/// etcd holds both versions of each key until it compacts, and takes no writes once it is full.
+async fn check_room(channel: &Channel) -> anyhow::Result<StatusResponse> {
+    let mut client = MaintenanceClient::new(channel.clone());
+    let status = timeout(ETCD_PAST_SILENCE, client.status(StatusRequest {})).await??;
+    let status = status.into_inner();
+    let needed = status.db_size_in_use / 2 * 5;
+    ensure!(
+        status.db_size_quota <= 0 || needed <= status.db_size_quota,
+        "etcd lacks the room for a second version of each key; compact it, or raise its --quota-backend-bytes to {needed}"
+    );
+    Ok(status)
 }
 
 /// Does that in the operator's place, and ends the caches' refusal of revisions.
 pub(super) async fn finish_restore(channel: &Channel, before: &Reading) -> anyhow::Result<()> {
-    let mut client = MaintenanceClient::new(channel.clone());
-    let status = timeout(ETCD_PAST_SILENCE, client.status(StatusRequest {})).await??;
+    let status = check_room(channel).await?;
+    let limit = match status.db_size_quota {
+        ..=0 => MAX_UNATTENDED_BYTES_WITHOUT_QUOTA,
+        _ => MAX_UNATTENDED_BYTES,
+    };
     ensure!(
-        status.into_inner().db_size_in_use <= MAX_UNATTENDED_BYTES,
-        "etcd may lack the room for a second version of each"
+        status.db_size_in_use <= limit,
+        "etcd holds over {limit} bytes"
     );
     rewrite(channel, before).await?;
     let accepting = async {

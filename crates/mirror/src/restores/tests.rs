@@ -549,3 +549,34 @@ fn a_witness_of_the_last_release_is_read_and_its_acceptance_still_counts() {
         (etcd.processes, etcd.term) = ([4, 5, 6], etcd.term + 1);
     }
 }
+
+#[test]
+fn an_acceptance_at_an_etcd_that_has_kept_running_beside_its_restore_ends_no_later_alarm() {
+    let (backup, mut cache) = backup_and_cache();
+    let mut original = backup;
+    original.write(1000);
+    original.accept();
+    original.judged_by(&mut cache);
+    let mut restored = backup.restored(0);
+    restored.processes = [4, 5, 6];
+    assert_eq!(restored.judged_by(&mut cache), Reused);
+    assert_eq!(original.judged_by(&mut cache), Reused);
+    original.accept();
+    assert_eq!(original.judged_by(&mut cache), Trusted);
+}
+
+#[test]
+fn an_older_cache_that_rewrites_the_note_does_not_undo_a_documented_restore() {
+    let (backup, mut cache) = backup_and_cache();
+    let mut etcd = backup.restored(0);
+    etcd.judged_by(&mut cache);
+    let (mut etcd, mut late) = (etcd.restored(BUMP), cache.clone());
+    etcd.judged_by(&mut cache);
+    let note = etcd.note.as_mut().unwrap();
+    (note.is_bumped, note.chronology) = Default::default();
+    for cache in [&mut cache, &mut late] {
+        let mut etcd = etcd;
+        etcd.judged_by(cache);
+        assert!(cache.awaits_rewrite() && etcd.reading().awaits_rewrite());
+    }
+}

@@ -136,7 +136,7 @@ async fn a_witness_of_another_etcd_stops_only_its_own_cache_and_outlasts_the_mis
 }
 
 /// Makes the store pass for an etcd that had reused revisions, and has just been restored as documented.
-async fn as_if_bumped(cluster: &Cluster) -> (String, i64) {
+async fn as_if_bumped(cluster: &Cluster, quota: i64) -> (String, i64) {
     let store = cluster.stores[0].etcd();
     let status = async |store: Etcd| {
         let status = store.maintenance().status(StatusRequest {}).await;
@@ -163,6 +163,7 @@ async fn as_if_bumped(cluster: &Cluster) -> (String, i64) {
             Break(Box::pin(async move {
                 let mut status = status(store).await;
                 status.raft_index = (status.header.unwrap().revision - start.revision) as u64;
+                status.db_size_quota = quota;
                 answer_with(status)
             }))
         }
@@ -178,7 +179,7 @@ async fn after_a_documented_restore_of_reused_revisions_a_cache_or_the_operator_
         let store = cluster.stores[0].etcd();
         store.put_pod("plan", "n1").await;
         store.put("/outside/plan", "confirmed").await;
-        let (url, bumped_to) = as_if_bumped(&cluster).await;
+        let (url, bumped_to) = as_if_bumped(&cluster, 1 << 30).await;
         if has_cache {
             cluster.add_cache(&url, &[]).start();
             cluster.ready().await;
@@ -198,4 +199,21 @@ async fn after_a_documented_restore_of_reused_revisions_a_cache_or_the_operator_
         }
         assert_eq!(store.get("/outside/plan").await.unwrap(), "confirmed");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rewrite_that_would_fill_etcd_is_not_begun() {
+    let mut cluster = Cluster::start(1, 0).await;
+    let store = cluster.stores[0].etcd();
+    store.put("/outside/large", [b'x'; 1000]).await;
+    let (url, _) = as_if_bumped(&cluster, 1).await;
+    cluster.add_cache(&url, &[]).start();
+    let cache = &cluster.caches[0];
+    until("the refusal", async || {
+        cache.log().contains("lacks the room")
+    })
+    .await;
+    let refusal = tidemark(["accept-restore", "--etcd-servers", &url]).await;
+    assert!(refusal.stderr.contains("--quota-backend-bytes"));
+    assert_eq!(store.list("/outside/").await.0[0].version, 1);
 }

@@ -210,7 +210,12 @@ impl Evidence {
     pub fn add_passed_on(&mut self, versions: impl IntoIterator<Item = Version>) {
         self.passed_on.extend(versions);
         keep_newest(&mut self.passed_on);
-        self.passed_on.truncate(MAX_PASSED_ON);
+        // Keys that come and go, such as locks, must not push out a put.
+        let (mut puts, mut deletions) = (0..MAX_PASSED_ON, 0..1);
+        self.passed_on.retain(|it| match it.digest {
+            Some(_) => puts.next().is_some(),
+            None => deletions.next().is_some(),
+        });
         keep_within(&mut self.passed_on, MAX_PASSED_ON_BYTES);
     }
 
@@ -327,6 +332,21 @@ mod tests {
         for span in [100..200, 200..2000, 2000..10_100] {
             assert!(ages.iter().any(|it| span.contains(it)), "{ages:?}");
         }
+    }
+
+    #[test]
+    fn deletions_push_out_no_put_that_was_passed_on() {
+        let mut evidence = Evidence::default();
+        for revision in 1..10 {
+            let (key, digest) = (revision.to_string(), (revision == 1).then_some(0));
+            evidence.add_passed_on([Version {
+                key,
+                revision,
+                digest,
+            }]);
+        }
+        let kept = evidence.passed_on.iter().map(|it| it.revision);
+        assert_eq!(Vec::from_iter(kept), [9, 1]);
     }
 
     #[test]
