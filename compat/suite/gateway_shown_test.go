@@ -234,7 +234,8 @@ func TestGatewayPassesOnAnEmptyKindIfItFollowsAnotherEtcdOrPrefix(t *testing.T) 
 	}
 	for i, argv := range [][]string{slices.Concat(right, []string{"--prefix", "/other/"}), otherEtcd} {
 		cache.Crash()
-		cache.Argv = argv
+		// A witness of the first etcd would be a problem of its own, and the first that `status` prints.
+		cache.Argv = append(argv, "--state-dir", t.TempDir())
 		cache.Launch().Await()
 		kind := inDefault + []string{"resourcequotas", "limitranges"}[i]
 		_, isFromMemory := z.answerOf(z.cache + kind)

@@ -4,6 +4,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Lost data
 
+- [If no cache ran between a restore without the bump and its remedy, a lost version passes as a precondition](remedy_without_running_cache_rewrites_nothing.md) (**open**)
+- [An old acceptance at an etcd that has kept running ends a later alarm](running_etcd_with_old_acceptance_ends_alarm.md)
+- [Keys that come and go push a write out of the witness](short_lived_keys_push_out_passed_on_write.md)
 - [A negated field selector deleted new objects](negated_selector_deletes_new_objects.md)
 - [Deleting a job with no policy took its pods](job_deletion_takes_its_pods.md)
 - [A kind's new version made the garbage collector delete dependents](new_version_lets_collector_delete.md)
@@ -151,6 +154,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Wrong answer
 
+- [`collections apply` revived a retired prefix](apply_revives_retired_prefix.md)
+- [After a mistyped --upstream is corrected, a list from the other etcd is resumed](corrected_upstream_resumes_other_etcd.md) (**open**)
+- [A write stored Kubernetes' default in place of the declared one](write_overrides_declared_default.md)
+- [A JSON patch's test failed for a quantity in its stored spelling](old_quantity_fails_json_test.md)
+- [A lease with thousands of keys never ended while smaller ones kept running out](small_leases_keep_large_one_alive.md)
 - [After the overrule of a suspended member, two histories confirmed writes](suspended_founder_splits_the_store.md)
 - [Members ignored the overrule of a suspended member that had restarted](suspended_member_overrule_is_ignored.md)
 - [One reader could make another miss a deletion](peer_question_hides_missed_changes.md)
@@ -430,6 +438,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Security
 
+- [A program on the balancer's machine can still choose its address in the audit log](local_client_names_its_audit_address.md) (**open**)
 - [A cache for a tenant with no data served another tenant's objects](empty_tenant_serves_others_objects.md)
 - [A caller at the second port could choose its address in the audit log](second_port_logs_forged_source.md)
 - [Any caller could choose the client address in the audit log](any_caller_names_its_audit_address.md)
@@ -537,6 +546,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Outage or memory
 
+- [While a fifth voter is held back, a clean restart of another member stops the store](held_fifth_voter_makes_restart_an_outage.md) (**open**)
+- [Beside a cache of 0.8.0, a documented restore does not end the alarm](old_cache_undoes_documented_remedy.md)
+- [A pause of etcd made the second port cut its clients at a healthy kube-apiserver](second_port_cuts_at_etcd_stall.md)
+- [A cache's rewrite of all keys fills an etcd with a small quota](unasked_rewrite_fills_etcd.md)
 - [One TTL after an election, the leases of Events stopped the store for seconds](leases_of_events_stop_the_store.md)
 - [Another client's lagging watch made a cache fall ever further behind etcd](feed_stays_behind_at_current_member.md) (**open**)
 - [A reload that could not bind an address closed the running balancer](refused_reload_closes_balancer.md)
@@ -1011,6 +1024,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Smaller
 
+- [An election before any cache has heard of an acceptance makes a returning cache ask for another](election_voids_acceptance.md) (**open**)
+- [Helm panicked at a default update strategy that lacked its details](helm_panics_on_half_a_strategy.md)
 - [`tidemark verify` passed a cache that delivered no event](verify_passes_silent_cache.md)
 - [On HAProxy 3.2, a refused reload counted as done](refused_reload_counts_as_done.md)
 - [The dashboard showed no latency](dashboard_shows_no_latency.md)

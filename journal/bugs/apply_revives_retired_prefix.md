@@ -1,4 +1,4 @@
-# Apply revives retired prefix
+# `collections apply` revived a retired prefix
 
 Status: fixed.
 

@@ -1,4 +1,4 @@
-# Helm panics on half a strategy
+# Helm panicked at a default update strategy that lacked its details
 
 Status: fixed.
 

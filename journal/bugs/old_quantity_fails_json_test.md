@@ -1,4 +1,4 @@
-# Old quantity fails json test
+# A JSON patch's test failed for a quantity in its stored spelling
 
 Status: fixed.
 

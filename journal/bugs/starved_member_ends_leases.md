@@ -21,6 +21,9 @@ processor time thus fell further behind.
 
 Other programs shared those cores, so the last row does not show where the threshold lies.
 
+In a run of all scripts, 44 at a time on 32 cores at a load near 80, `slow_follower_ends_many_leases` lost 206 of 4,000 leases of 3 s, although its client never paused for over 1.0 s between two renewals of a lease.
+On the same machine with little else to do, it passed twice with that build and twice with 0.8.0. Whether a starved member was the cause was not traced.
+
 **Test.** `a_member_passes_many_renewals_on_in_few_calls_and_answers_each`, and `bugs/scripts/starved_member_ends_leases.py` for what is left.
 
 **etcd does the same.** With 1,000 leases and the same starved follower, it lost all of them, and none when the other follower was starved. We lost 991. Each ran once, and etcd without syncs.

@@ -1,4 +1,4 @@
-# Write overrides declared default
+# A write stored Kubernetes' default in place of the declared one
 
 Status: fixed.
 
