@@ -26,6 +26,13 @@ The [known issues](../README.md#known-issues) have a line for each. When one get
 - **Recorded** in [second_restore_lets_lost_version_pass](bugs/second_restore_lets_lost_version_pass.md), [import_lets_lost_version_pass](bugs/import_lets_lost_version_pass.md).
 - **Left to try:** Give imported keys new revisions, though the manual promises that they keep theirs.
 
+### An old acceptance at an etcd that no cache knew
+
+- **It takes:** Two etcds of one ancestry that run at the same time, and a cache's one address that moves to the one with an old acceptance.
+- **What happens:** If the cache has never heard of that etcd's present run, it takes the acceptance for a later one and ends its alarm.
+- **Recorded** in [running_etcd_with_old_acceptance_ends_alarm](bugs/running_etcd_with_old_acceptance_ends_alarm.md).
+- **Left to try:** Nothing is recorded.
+
 ### Older objects lack Kubernetes' defaults
 
 - **It takes:** On a standalone cache, an object that was put over etcd v3, or stored by 0.8.0 or earlier, without a selectable field that Kubernetes fills in.

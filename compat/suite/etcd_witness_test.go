@@ -97,6 +97,13 @@ func copyRunningDisk(t *testing.T, etcd *harness.Server, client *clientv3.Client
 	}
 }
 
+// clearDefaultWitness does so before the test too, since an interrupted run leaves one that speaks of another etcd.
+func clearDefaultWitness(t *testing.T, cache *harness.Server) {
+	remove := func() { os.Remove(fmt.Sprintf("/var/tmp/tidemark-%d/witness-%s", os.Geteuid(), cache.Address())) }
+	remove()
+	t.Cleanup(remove)
+}
+
 func witnessOf(cache *harness.Server) string {
 	return filepath.Join(cache.StateDir(), "witness-"+cache.Address())
 }
@@ -148,8 +155,7 @@ func TestEveryStateDirectoryRemembersAnEtcdThatWasEmptied(t *testing.T) {
 			etcd := harness.StartEtcd(t, 1)[0]
 			store, cache := podWriter{t, harness.PlainEtcdClient(t, etcd.Endpoint)}, harness.NewCache(t, etcd.Endpoint)
 			cache.Argv = append(launcher, cache.Argv...)
-			byDefault := fmt.Sprintf("/var/tmp/tidemark-%d/witness-%s", os.Geteuid(), cache.Address())
-			t.Cleanup(func() { os.Remove(byDefault) })
+			clearDefaultWitness(t, cache)
 			awaitResume(t, cache.Launch().Await(), store, `"next"`)
 			cache.Crash()
 			etcd.Crash()
@@ -176,7 +182,7 @@ func TestTheDefaultStateDirectoryKnowsItsEtcdByNotesOfTheLastRelease(t *testing.
 	rewriteAsReleased()
 	rollBack := copyDisks(t, etcd)
 	cache.Argv = append([]string{"env", "-i"}, cache.Argv...)
-	t.Cleanup(func() { os.Remove(fmt.Sprintf("/var/tmp/tidemark-%d/witness-%s", os.Geteuid(), cache.Address())) })
+	clearDefaultWitness(t, cache)
 	awaitResume(t, cache.Launch().Await(), store, `"next"`)
 	cache.Crash()
 	rollBack()

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -38,12 +39,14 @@ func TestGatewayServesResumesBeforeItHasCopiedEtcdAndByCurrentRights(t *testing.
 	cache := z.StartCaches(1)[0]
 	z.cache = cache.HTTP
 	kubectl := kubectlFor(t, harness.Kubeconfig(t, z.URL(), z.Admin))
-	kubectl("", "create configmap old --from-literal a="+marker+" --from-literal b="+marker)
+	// A restarted cache also reads the keys that its witness names, and this one is too long for that.
+	store := harness.PlainEtcdClient(t, "http://"+etcd.Address())
+	sure(store.Put(t.Context(), "/registry/old/"+strings.Repeat("k", 600), marker+marker))
 	kubectl("", "create clusterrolebinding reader --clusterrole cluster-admin --user reader")
 	widgets := z.defineWidgets("")
 	z.awaitOK(z.cache + inDefault + "pods")
 	// The older events that the cache fetches would otherwise hold the marker too.
-	_, err := harness.PlainEtcdClient(t, "http://"+etcd.Address()).Compact(t.Context(), sure(strconv.ParseInt(z.revision(), 10, 64)))
+	_, err := store.Compact(t.Context(), sure(strconv.ParseInt(z.revision(), 10, 64)))
 	require.NoError(t, err)
 	kubectl("", "create configmap last")
 	since := "?watch=1&resourceVersion=" + z.revision()
