@@ -179,6 +179,7 @@ virtual), each with a new seed: agents' p99 time to fresh 2.02 to 2.81 s, last c
 | [simulator-cost](simulator-cost.md) | How much of a figure is the fleet simulator's |
 | [fixed-bases](fixed-bases.md) | Packing each value against a text that is shipped for its kind, running beside 0.7.0 meanwhile, and what lies around a value |
 | [real-pods](real-pods.md) | Pods that a real control plane stored, and 0.7.0's memory, lists and dials in the new benchmarks |
+| [ci-on-eight-cores](ci-on-eight-cores.md) | What each step of CI costs, what is cached, and which tests need a larger machine |
 | [simulation](simulation.md) | The seeded simulation, and the bugs planted to test it |
 | [fuzzing](fuzzing.md) | What judges each fuzz target, and what they found |
 | [independent-check](independent-check.md) | Each promise against a record of clients: at peak writes, in every mode, and with power cuts |
