@@ -291,8 +291,9 @@ async fn a_full_cache_keeps_the_connection_of_a_balancers_checks() {
             [0; 1024],
         );
         socket.write_all(request.as_bytes()).await.ok()?;
-        socket.read(&mut answer).await.ok()?;
-        str::from_utf8(&answer[9..12]).ok()?.parse::<u16>().ok()
+        let length = socket.read(&mut answer).await.ok()?;
+        let status = answer[..length].get(9..12)?;
+        str::from_utf8(status).ok()?.parse::<u16>().ok()
     };
     // On a starved machine, the first may take longer to arrive than a full server waits for it.
     until(
