@@ -25,6 +25,8 @@ cached() (
 # Prints the directory that has the programs of these packages of conda-forge.
 conda_programs() {
     local prefix
-    prefix=$(cached conda micromamba create --quiet --yes --override-channels --channel conda-forge "$@" --prefix <<<"$*")
+    # Installers run side by side, and micromamba has one directory for all its downloads.
+    prefix=$(cached conda flock "$(cache_path micromamba </dev/null).lock" \
+        micromamba create --quiet --yes --override-channels --channel conda-forge "$@" --prefix <<<"$*")
     echo "$prefix/bin"
 }

@@ -478,7 +478,9 @@ async fn a_large_lease_ends_although_smaller_ones_run_out_during_every_commit() 
     }
     disk.set_sync_delay(Duration::from_millis(60));
     for id in 2..1000 {
-        let (mut lease, small) = (member.lease.clone(), LeaseGrantRequest { id, ttl: 2 });
+        // With one TTL they would run out in clumps, with commits in between that have none.
+        let (mut lease, ttl) = (member.lease.clone(), 2 + id % 5);
+        let small = LeaseGrantRequest { id, ttl };
         tokio::spawn(async move { lease.lease_grant(small).await });
         sleep(Duration::from_millis(10)).await;
     }
