@@ -192,8 +192,9 @@ local function close_older_connections_of_control_plane(cache)
     end
 end
 
--- Cuts a frozen kube-apiserver that a client of that file has fallen back to. HAProxy's check of /readyz cannot, since a slow
--- etcd fails it too. One that refuses the dial is stopping, and may still finish its writes, so only a timeout counts.
+-- Cuts a frozen kube-apiserver that a client of that file has fallen back to. HAProxy's check of /readyz cannot, since
+-- a slow etcd fails it too. One that refuses the dial is stopping, and may still finish its writes, so only a timeout
+-- counts.
 local function watch_apiserver(server)
     while not is_finished() do
         core.msleep(APISERVER_PERIOD_MS)
