@@ -9,7 +9,7 @@ Status: open. One fix was built, and taken back.
 **Cause.** etcd gives a lagging watch 1,000 revisions in each pass, and the other client made the passes too slow for that to gain ground. The feed stayed at a member that was silent but current, and took the next batch for having caught up, so its patience never ran out.
 A feed that did move caught up in segments, went on with one watch, and fell behind again.
 
-**Tried and failed.** 6a47e4ea made two changes. A batch after such a silence no longer counted as catching up. And the feed went over to segments on the same connection if it was over 2,000 revisions behind,
+**Tried and failed.** 89bdc3a0 made two changes. A batch after such a silence no longer counted as catching up. And the feed went over to segments on the same connection if it was over 2,000 revisions behind,
 etcd's header showed that it held more back, and the link had been idle before the batch. Its test with a mock of slow passes passed, but the script failed both runs, on 8 cores at a load of 20 to 45:
 
 | etcd's writes a second | Its slowest read | Revisions behind | Moves | Without a consistent read |
