@@ -25,3 +25,11 @@ Those four keep their assertions. Two replay over 44,000 changes before kube-api
 - **A wrong guess:** the first trial of `compat` seemed to need 200 core-minutes, and ran out of memory. It had been started twice. Even so, only those four tests failed, of the 239 that ended.
 - **Killing a build** can leave an incremental cache that fails to link with "undefined hidden symbol". Delete that target's folder under `target/debug/incremental`.
 - The tests of `bench.rs` allow three runs at once, and those that wait hold a thread and a seat.
+
+## What is not shown
+
+- No whole `.ci/run` has run on eight cores. Each step passed by itself, beside others. In a fresh clone with filled caches, `install` took 609 s. About 60 minutes in all, and 75 on a new machine, are estimates.
+- The step `large` and most fixed bugs' scripts ran before the last fixes. `scripts/upgrade` did not run, nor any storm on the balancer's loopback sockets, and nothing was timed against 0.8.0.
+- Most new Rust tests were not run without their fix. The fixes of the testers' last finds had no further tester, and nobody else read the tests that those commits changed.
+- No fault was planted in the exhaustive check of rollbacks, and the simulation leaves out the rewrite of keys.
+- Outside CI's seeds, `maintenance::run_overrules` fails in its set-up on 25, 51 and 112, and the simulation's restores of the store fail on 2. The sabotage patches `no-evacuation` and `watch-outlives-refill` do not apply.
